@@ -65,7 +65,7 @@ any violating commit sent before its reply; for the condition `absent`, that com
 | Change | As strict as before? |
 |---|---|
 | The checker's overflow rule (10652ae) | Yes, for a changed specification. It now accepts `+6, -6` on a full counter, and rejects adds whose own sum overflows although the counter would not. It matches the server, demands one verdict in each case, and admits no counter outside 64 bits. The newly rejected case and the aborts had no test; two were added |
-| `TimestampTest#readSeesCommitsThatExhaustedOffsetsOfOneTick` (da38b4f) | Yes. Only the load grew. Both assertions are unchanged, one of them that the overflow happened, and the test still catches `transaction-offset-overflow` |
+| `TimestampTest#readSeesCommitsThatExhaustedOffsetsOfOneTimestamp` (da38b4f) | Yes. Only the load grew. Both assertions are unchanged, one of them that the overflow happened, and the test still catches `transaction-offset-overflow` |
 | The kill in the `stranded-intents` scenario (d71da87) | The limit is stricter: the same 2 s now include the elections. The fault is easier: the first request to a new leader is no longer lost. That loss had exposed a defect, which the same commit fixed; only the simulated `StrandedIntentsTest` still injects it |
 | `PeerProxiesTest` (3281c62) | Yes. The proxy now relays frames, so the test sends a frame instead of a byte. It asserts the same stall and delivery, on all five bytes |
 

@@ -44,8 +44,8 @@ From one run of `rules 200000` (27 s, pinned to 4 cores of an AMD EPYC virtual m
 | `NEW_LEADER_FLOOR`: a new leader fetches a tick as its floor | 1,308 | 11 | The old leader serves a read at 6. The new one does not know, and lets a write commit at 3 |
 | `READ_CONFIRMATION`: confirm leadership before a read | 1 | 10 | A deposed leader serves a read at 9 after its successor committed at 6 |
 | `PUSH_RAISES_FLOOR`: a push raises the home's floor | 96 | 10 | A reader at 6 is told to pass a live intent, which then commits at 3 |
-| `READ_WAITS_FOR_FLIP`: a read waits for proposed flips | 36 | 9 | Home steps have no intent. A read at 4 returns between the proposal of a flip at 2 and its application |
-| `SETTLE_WAITS_FOR_FLIP`: a proposed flip cannot be pushed | 21 | 10 | The home answers "pushed above 6" although the flip at 3 is already in its log |
+| `READ_WAITS_FOR_COMMIT_RECORD`: a read waits for proposed flips | 36 | 9 | Home steps have no intent. A read at 4 returns between the proposal of a flip at 2 and its application |
+| `SETTLE_WAITS_FOR_COMMIT_RECORD`: a proposed flip cannot be pushed | 21 | 10 | The home answers "pushed above 6" although the flip at 3 is already in its log |
 | `READ_WAITS_FOR_VALIDATION`: a read waits for proposed intents | 431 | 9 | An intent is proposed with a minimum timestamp of 1. A read at 6 returns before it is applied, and the write commits at 3 |
 | `SHRUNK_RECORD_WAIT`†: after "already resolved", a read waits for the drop entry | 4,629 | 18 | A leader is deposed during a read. Its successor applies the intent and the record drops its participants. The old leader hears "drop it" and returns without the write |
 
@@ -56,7 +56,7 @@ From one run of `rules 200000` (27 s, pinned to 4 cores of an AMD EPYC virtual m
 | `CHECK_INTENTS`: a check leaves an intent | 25 | 12 | A check passes, a put of that key commits at 3, and the checking transaction commits at 6 |
 | `CHECK_RAISES_FLOOR`†: a committed check raises the floor | 25 | 15 | The check commits at 6 and is resolved. A put that fetched its tick earlier then commits at 3, below it |
 | `VALIDATION_COUNTS_PROPOSED`: proposed intents obstruct | 26 | 10 | A put validates while another's intent is proposed but not applied. Both replace the same version |
-| `VALIDATION_COUNTS_FLIPS`†: so do the home steps of proposed flips | 35 | 8 | Two puts on their home shard propose flips in a row, from the same version |
+| `VALIDATION_COUNTS_COMMIT_RECORDS`†: so do the home steps of proposed flips | 35 | 8 | Two puts on their home shard propose flips in a row, from the same version |
 
 ### Other violations
 

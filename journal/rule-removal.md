@@ -71,7 +71,7 @@ These three are arguments from the code, not measurements. The two rules about t
 | transaction-check-floor | The floor covers the commit timestamps of check steps. | `TimestampTest#delayedWriteCommitsAboveEarlierCheck` | caught by an assertion |
 | transaction-check-intent | A check leaves an intent. | `ValidationTest#checksPreventWriteSkew` | caught by an assertion |
 | transaction-commit-floor | The floor covers every commit timestamp applied on the shard. | `TimestampTest#delayedWriteCommitsAboveEarlierWrite` | caught by an assertion |
-| transaction-commit-point | A commit is acknowledged only once its flip is on a majority. | `RetryTest#flipIsAcknowledgedOnlyOnceCommitted` | caught by an assertion |
+| transaction-commit-point | A commit is acknowledged only once its flip is on a majority. | `RetryTest#commitRecordIsAcknowledgedOnlyOnceCommitted` | caught by an assertion |
 | transaction-compatibility | Intents on one key are compatible only as add/add, append/append and check/check. | `ValidationTest#addAndAppendDoNotCommute` | caught by an assertion |
 | transaction-condition-horizon | A "no write since" condition below the horizon fails with SNAPSHOT_EXPIRED. | `ValidationTest#conditionBelowHorizonExpires` | caught by an assertion |
 | transaction-deduplicate-after-wait | A commit is deduplicated again after any wait. | `RetryTest#retryDuringCommitWaitsForItsOutcome` | caught by an invariant |
@@ -85,29 +85,29 @@ These three are arguments from the code, not measurements. The two rules about t
 | transaction-future-snapshot | A read above the newest tick is refused. | `ReadTest#futureSnapshotIsRefused` | caught by an assertion |
 | transaction-higher-attempt | Only a higher attempt replaces a validated intent. | `RetryTest#lateValidationOfLowerAttemptKeepsIntent` | caught by an assertion |
 | transaction-new-leader-floor | A new shard leader fetches a tick as its floor. | `TimestampTest#delayedWriteCommitsAboveReadOfPreviousLeader` | caught by an assertion |
-| transaction-new-leader-serving | A new shard leader refuses calls until it serves. | `ReadTest#newLeaderServesNothingBeforeItsFirstTick` | caught by an assertion |
-| transaction-offset-overflow | A commit whose offset overflows fetches another tick. | `TimestampTest#readSeesCommitsThatExhaustedOffsetsOfOneTick` | caught by an assertion |
-| transaction-one-final-record | The home leader proposes a final record only if there is none. | `StatusTest#abortAfterProposedFlipReturnsCommitted` | caught by an assertion |
-| transaction-oracle-ceiling | The oracle issues no tick above the replicated ceiling. | `TimestampTest#oracleIssuesNoTickAboveReplicatedCeiling` | caught by an assertion |
+| transaction-new-leader-serving | A new shard leader refuses calls until it serves. | `ReadTest#newLeaderServesNothingBeforeItsFirstTimestamp` | caught by an assertion |
+| transaction-offset-overflow | A commit whose offset overflows fetches another tick. | `TimestampTest#readSeesCommitsThatExhaustedOffsetsOfOneTimestamp` | caught by an assertion |
+| transaction-one-final-record | The home leader proposes a final record only if there is none. | `StatusTest#abortAfterProposedCommitRecordReturnsCommitted` | caught by an assertion |
+| transaction-oracle-ceiling | The oracle issues no tick above the replicated ceiling. | `TimestampTest#oracleIssuesNoTimestampAboveReplicatedCeiling` | caught by an assertion |
 | transaction-oracle-start | A new oracle leader starts above the replicated ceiling. | `TimestampTest#newOracleStartsAboveCeilingWhenWallClockStepsBack` | caught by an assertion |
 | transaction-push-floor | A push raises the home floor to the read timestamp. | `SettlementTest#readPushesLiveAttempt` | caught by an assertion |
 | transaction-push-timestamp | A push releases only reads at or below its timestamp. | `SettlementTest#pushDoesNotReleaseLaterRead` | caught by an assertion |
 | transaction-range-intent | A check_range leaves an intent. | `ValidationTest#rangeChecksPreventWriteSkew` | caught by an assertion |
 | transaction-read-confirmation-order | The confirmation must follow the tick of the read. | `ReadTest#deposedLeaderServesNoRead` | caught by an assertion |
 | transaction-read-confirmation | A read needs a confirmation of leadership. | `ReadTest#deposedLeaderServesNoRead` | caught by an assertion |
-| transaction-read-floor | A read raises the floor to its timestamp. | `TimestampTest#flipCommitsAboveReadOfHomeKey` | caught by an assertion |
+| transaction-read-floor | A read raises the floor to its timestamp. | `TimestampTest#commitRecordIsAboveReadOfHomeKey` | caught by an assertion |
 | transaction-read-horizon | A read whose snapshot is by then below the horizon is refused. | `ReadTest#readOvertakenByHorizonExpires` | caught by an assertion |
-| transaction-read-proposed-flip | A read waits for flips that are proposed but not applied. | `ReadTest#readWaitsForProposedFlip` | caught by an assertion |
+| transaction-read-proposed-flip | A read waits for flips that are proposed but not applied. | `ReadTest#readWaitsForProposedCommitRecord` | caught by an assertion |
 | transaction-read-proposed-intent | A read waits for intents that are proposed but not applied. | `ReadTest#readWaitsForProposedIntent` | caught by an assertion |
 | transaction-record-names-log-index | An intent is committed only if the record names its log index. | `RetryTest#validationRepeatedAfterResolutionIsDead` | caught by an invariant |
 | transaction-resolve-applied | A participant acknowledges a resolution only once the intent is gone. | `SettlementTest#resolutionIsAcknowledgedOnlyOnceApplied` | caught by an assertion |
 | transaction-resolve-log-index | A participant acknowledges a resolution only once the named log index is applied. | `SettlementTest#deposedParticipantDoesNotAcknowledgeResolution` | caught by an assertion |
 | transaction-restore-delayed-load | A page is loaded only while its restore runs. | `RestoreTest#delayedRequestsChangeNothingAfterFinish` | caught by an assertion |
 | transaction-restore-new-leader | The start of a restore discards the leader's running work and caches. | `RestoreTest#commitThatBeganBeforeRestoreDoesNotApplyAgain` | caught by an assertion |
-| transaction-retention-at-apply | The outcome horizon is checked when a record is created, at apply. | `RetentionTest#flipAfterHorizonIsNotApplied` | caught by an assertion |
+| transaction-retention-at-apply | The outcome horizon is checked when a record is created, at apply. | `RetentionTest#commitRecordAfterHorizonIsNotApplied` | caught by an assertion |
 | transaction-retention-resolved | Only fully resolved records are purged. | `RetentionTest#unresolvedRecordIsNotPurged` | caught by an assertion |
 | transaction-same-attempt | A repeated validation of the same attempt repeats the first reply. | `RetryTest#repeatedValidationKeepsIntent` | caught by an assertion |
-| transaction-settle-proposed-flip | A settle answer waits for a proposed flip that names the intent. | `SettlementTest#answerWaitsForProposedFlip` | caught by an assertion |
+| transaction-settle-proposed-flip | A settle answer waits for a proposed flip that names the intent. | `SettlementTest#answerWaitsForProposedCommitRecord` | caught by an assertion |
 | transaction-settle-term | A home leader does not judge an attempt of a later term. | `SettlementTest#deposedHomeDoesNotSettleAttemptOfLaterTerm` | caught by an assertion |
 | transaction-stage-digest | A commit names each staged step by its index and digest. | `StagingTest#commitMustListEveryStagedStep` | caught by an assertion |
 | transaction-stage-index | Another step under a used step index is refused. | `StagingTest#indexTakesOnlyOneStep` | caught by an assertion |
@@ -115,10 +115,10 @@ These three are arguments from the code, not measurements. The two rules about t
 | transaction-step-missing-confirmation | The home reports a missing staged intent only after confirming its leadership. | `StagingTest#deposedHomeDoesNotReportStepOfCommittedTransactionMissing` | caught by an assertion |
 | transaction-step-missing | A missing staged intent ends the commit with STEP_MISSING. | `StagingTest#commitWithoutStagedIntentIsRefused` | caught by an assertion |
 | transaction-sweep-final | The sweeper drops a staged intent only when the record is final. | `StagingTest#expiredIntentStaysWhileRecordIsOpen` | caught by an assertion |
-| transaction-tick-majority | A tick is accepted only once a majority has answered with no higher term. | `TimestampTest#tickOfDeposedOracleIsNotAccepted` | caught by an assertion |
-| transaction-tick-recovering | A recovering replica does not confirm a tick. | `TimestampTest#recoveringReplicaDoesNotConfirmTick` | caught by an assertion |
+| transaction-timestamp-majority | A tick is accepted only once a majority has answered with no higher term. | `TimestampTest#timestampOfDeposedOracleIsNotAccepted` | caught by an assertion |
+| transaction-timestamp-recovering | A recovering replica does not confirm a tick. | `TimestampTest#recoveringReplicaDoesNotConfirmTimestamp` | caught by an assertion |
 | transaction-wait-for-resolution | After the answer "dead", readers wait until the resolving entry is applied. | `SettlementTest#deposedParticipantDoesNotReadPastIntentReportedDead` | caught by an assertion |
-| transaction-writer-proposed-flip | A validation waits for flips that are proposed but not applied. | `ValidationTest#writerWaitsForProposedFlip` | caught by an assertion |
+| transaction-writer-proposed-flip | A validation waits for flips that are proposed but not applied. | `ValidationTest#writerWaitsForProposedCommitRecord` | caught by an assertion |
 | transaction-writer-proposed-intent | A validation waits for intents that are proposed but not applied. | `ValidationTest#writerWaitsForProposedIntent` | caught by an assertion |
 
 ## After the rewrite of the data path

@@ -30,7 +30,7 @@ Seeds refer to the code at the time; any change to the code changes what a seed 
 | 216, 854 | A replica never recovered, and installed snapshot after snapshot | The size limit truncated the entries after a snapshot while that was in transit | The sender holds those entries. `NodeLoopTest.rebuildsEmptyDiskOverLossyNetworkUnderLoad` |
 | 8, and 14 more of the first 40 | A snapshot export crashed | The in-memory store returned a new cursor on each call, unlike RocksDB | One cursor per view |
 | 35 | `add 6, add -6` committed on a counter 3 below its maximum | Unspecified: the server checks the sum of a transaction's adds, and the checker checked each step | The data model now states the server's rule, and the checker enforces it in both directions |
-| 68564, the only one of 100,000 | A shard leader never started to serve | A tick request kept the first reply of the oracle's leader, whose voters were then replaced within one term | The newest reply counts. `TimestampTest.tickRequestFollowsMembershipChangeWithinOneTerm` |
+| 68564, the only one of 100,000 | A shard leader never started to serve | A tick request kept the first reply of the oracle's leader, whose voters were then replaced within one term | The newest reply counts. `TimestampTest.timestampRequestFollowsMembershipChangeWithinOneTerm` |
 | 27, 33 | The final reads got only `OVERLOADED` | The test sent 256 requests at once to loops that admit 4 | Its concurrency follows the limit |
 
 Found by reading, not by a seed: a group without a majority never released its last entries, which kept
@@ -79,7 +79,7 @@ Eleven of the patches in `tools/mutations` were applied one at a time, and seeds
 | `transaction-record-names-log-index` | 109 |
 | `raft-leader-fsync` | 157 |
 | `raft-follower-fsync` | 173 |
-| `transaction-tick-majority` | none of 3,000; then 21 |
+| `transaction-timestamp-majority` | none of 3,000; then 21 |
 
 The last row showed a gap. A leader that is cut off steps down before its successor is elected, and one
 that wakes from a pause reads the new term at once, so hardly any run had two leaders serving. The

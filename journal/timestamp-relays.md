@@ -72,8 +72,8 @@ interval costs almost two at p99, because a caller waits at its node and again a
 ## Checks
 
 Three rule-removal patches cover the new rules, and a scripted test catches each. Random simulation also
-catches the two that affect the order of ticks, though rarely: `transaction-tick-relay-order` in 2 of 300 seeds,
-and `transaction-tick-later-round` in 1.
+catches the two that affect the order of ticks, though rarely: `transaction-timestamp-relay-order` in 2 of 300 seeds,
+and `transaction-timestamp-later-round` in 1.
 
 Merging the loops adds two thread handoffs to a tick. Three real nodes with three loops each ran `cedarleaf` at
 2,000 saves/s on loopback, six times alternately, while other work kept the 32 cores at a load average of 20 to

@@ -9,7 +9,7 @@
   <artifactId>cedartx-storage</artifactId>
 
   <properties>
-    <cedartx.fakeClasses>**/MemoryStore*,**/MemoryDirectory*</cedartx.fakeClasses>
+    <cedartx.fakeClasses>**/fake/**</cedartx.fakeClasses>
   </properties>
 
   <dependencies>

@@ -30,7 +30,7 @@ each pending participant, every 250 ms, to fail the validation if it waits for a
 The tests are the three `*BehindAnIntentOfASilentHomeMakeRoomForOthers`. This variant was shown and fixed in the protocol's test cluster only.
 
 **A third variant,** from an independent tester of histories, a model. Staged commits and those that enter at their home's leader are not counted calls, but fill the home's
-limit on staged values and a participant's `IntentQuota`. For 7 s after either has refused a commit, the homes on that commit's node now abort their stalled commits above 16 KiB too.
+limit on staged values and a participant's `LeaderIntentLimit`. For 7 s after either has refused a commit, the homes on that commit's node now abort their stalled commits above 16 KiB too.
 In the tester's run, 26 and 29 of 30 healthy commits succeed at their first try, against 1 and 5. The tests are in `StalledCommitTest`. A commit must still be refused once before
 room is made, and an aborted commit loses its staged steps, as it would at its timeout.
 

@@ -4,11 +4,11 @@
 
 **Symptom.** A home loses its majority while large commits are validated. Unrelated large commits on the participant's loop get `OVERLOADED` until it returns.
 
-**Cause.** `IntentQuota` had one sum for all homes, and only its home can resolve an intent.
+**Cause.** `LeaderIntentLimit` had one sum for all homes, and only its home can resolve an intent.
 
 **Fix.** Up to 64 MiB of the intents of other homes that are older than 2 s do not count. One home never holds more than 64 MiB, so the whole quota remains beside it.
 
-**Tests.** In `IntentQuotaTest`, `admitsALargeTransactionBesideTheStalledIntentsOfAnotherHome` and `countsTheStalledIntentsOfTheSameHome`, with the patches
+**Tests.** In `LeaderIntentLimitTest`, `admitsALargeTransactionBesideTheStalledIntentsOfAnotherHome` and `countsTheStalledIntentsOfTheSameHome`, with the patches
 `memory-intent-quota-stalled` and `memory-intent-quota-same-home`.
 
 **Cost.** The leaders of a loop hold up to 128 MiB while a home is stalled, and their followers hold copies.

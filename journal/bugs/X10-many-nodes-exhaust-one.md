@@ -27,7 +27,7 @@ The first version of `RemoteCallLimit` caused [H26](H26-stalled-commits-fill-cal
 
 **Found by** reading. A validation left `RemoteCallLimit` at its reply, but its intent stays in memory until its home has decided.
 
-**Fix.** `IntentQuota` bounds the proposed and applied intents of a loop's leaders by 64 MiB. It checks the effects of a validation that has passed,
+**Fix.** `LeaderIntentLimit` bounds the proposed and applied intents of a loop's leaders by 64 MiB. It checks the effects of a validation that has passed,
 which include staged values. The commit gets `OVERLOADED` through the path of `DISK_FULL`, so its home confirms that it is undecided.
 
 | Rejected | Why |
@@ -35,7 +35,7 @@ which include staged values. The commit gets `OVERLOADED` through the path of `D
 | Dropping the validation | Two transactions could each hold the room on one loop that the other needs, until their timeouts |
 | Counting the loop's followers too | Their leaders leave no headroom for this loop, so a burst of large commits would refuse those of 20 KB |
 
-**Tests.** `RemoteCallLimitTest#participantBoundsTheIntentsOfSeveralUndecidedHomes`, an expected failure before, and `IntentQuotaTest`. The patches are `memory-intent-quota*`.
+**Tests.** `RemoteCallLimitTest#participantBoundsTheIntentsOfSeveralUndecidedHomes`, an expected failure before, and `LeaderIntentLimitTest`. The patches are `memory-intent-quota*`.
 
 **Cost.** Concurrent large commits get `OVERLOADED` sooner. The intents of a dead home caused [H62](H62-stalled-intents-fill-quota.md).
 

@@ -23,7 +23,7 @@ A shared limit lets one group block the others, so fetched entries must always d
 
 The log may be compacted or truncated while a fetch waits, so `RaftReplica.confirmFetch` checks its range at the start.
 
-**Fix of the second.** `IntentLimit`: while the replicas that are behind hold 32 MiB of intents, only the one with the most fetches, or applies a cached entry above 64 KiB. A follower is behind while its leader reports a higher commit index, so this covers a catch-up too. It stops counting once that leader is silent, and a leader waits only for other leaders.
+**Fix of the second.** `CatchUpIntentLimit`: while the replicas that are behind hold 32 MiB of intents, only the one with the most fetches, or applies a cached entry above 64 KiB. A follower is behind while its leader reports a higher commit index, so this covers a catch-up too. It stops counting once that leader is silent, and a leader waits only for other leaders.
 
 Flushing at a clean stop was rejected: a kill has the same replay. Keeping only the log position of a large intent would need no ordering, but resolving it would then have to wait for a read.
 

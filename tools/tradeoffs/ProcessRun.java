@@ -3,7 +3,7 @@ package io.cedarleaf.tx.workload;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.*;
 import io.cedarleaf.tx.client.*;
-import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

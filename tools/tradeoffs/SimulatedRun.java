@@ -5,7 +5,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.*;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.simulation.*;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

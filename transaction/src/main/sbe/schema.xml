@@ -126,10 +126,10 @@
   <!-- Messages between event loops. Each is a CallHeader, and then the body of its MessageType. -->
   <types>
     <enum name="MessageType" encodingType="uint8">
-      <validValue name="GET_TICK" description="A TickCall for a replica of the oracle.">64</validValue>
-      <validValue name="TICK" description="A TickReply.">65</validValue>
-      <validValue name="RELAY_TICK" description="A TickCall for any node, under the metadata group's number.">66</validValue>
-      <validValue name="RELAYED_TICK" description="A RelayReply.">67</validValue>
+      <validValue name="GET_TIMESTAMP" description="A TimestampCall for a replica of the oracle.">64</validValue>
+      <validValue name="TIMESTAMP" description="A TimestampReply.">65</validValue>
+      <validValue name="RELAY_TIMESTAMP" description="A TimestampCall for any node, under the metadata group's number.">66</validValue>
+      <validValue name="RELAYED_TIMESTAMP" description="A RelayReply.">67</validValue>
       <validValue name="READ" description="A ReadCall. Answered by READ_RESULT, or by a REPLY with a refusal or blocked_timestamp.">68</validValue>
       <validValue name="READ_RESULT" description="A cedartx.v1.ReadResult with its fields in order.">69</validValue>
       <validValue name="CALL" description="A cedartx.transaction.Call.">1</validValue>
@@ -153,7 +153,7 @@
 
   <sbe:message name="ReadCall" id="67" description="A cedartx.v1.ReadRequest for one shard.">
     <field name="snapshot" id="1" type="int64"/>
-    <field name="knownTick" id="2" type="int64" description="A tick that the caller has accepted, so that the shard need not fetch one."/>
+    <field name="knownTimestamp" id="2" type="int64" description="An oracle timestamp that the caller has accepted, so that the shard need not fetch one."/>
     <field name="timeoutMillis" id="3" type="int32"/>
     <field name="entryLimit" id="4" type="int32"/>
     <field name="flags" id="5" type="ReadFlags"/>
@@ -162,25 +162,25 @@
     <data name="after" id="8" type="ShortBytes" description="With isForward, a cedartx.v1.EntryPosition."/>
   </sbe:message>
 
-  <sbe:message name="TickCall" id="64">
-    <field name="usedTimestamp" id="1" type="int64" description="A timestamp in use, which all later ticks must exceed."/>
-    <field name="readCeiling" id="2" type="int64" description="A read ceiling that a new leader needs a tick to exceed."/>
+  <sbe:message name="TimestampCall" id="64">
+    <field name="usedTimestamp" id="1" type="int64" description="A timestamp in use, which all later oracle timestamps must exceed."/>
+    <field name="readCeiling" id="2" type="int64" description="A read ceiling that a new leader needs an oracle timestamp to exceed."/>
   </sbe:message>
 
-  <sbe:message name="TickReply" id="65">
+  <sbe:message name="TimestampReply" id="65">
     <field name="nonce" id="1" type="int64" description="Identifies the replying process."/>
-    <field name="tick" id="2" type="int64" description="0 unless the replica leads and can issue one."/>
+    <field name="oracleTimestamp" id="2" type="int64" description="0 unless the replica leads and can issue one."/>
     <field name="quorumSize" id="3" type="int32"/>
     <field name="slow" id="6" type="int8" description="1 if the replying loop is far slower than its peers."/>
-    <field name="residueStart" id="7" type="int64" description="With a tick: MetadataState.residue_start."/>
-    <field name="lossVersion" id="8" type="int64" description="With a tick: MetadataState.loss_version."/>
-    <group name="voters" id="4" description="With a tick: the processes that can confirm it.">
+    <field name="residueStart" id="7" type="int64" description="With an oracle timestamp: MetadataState.residue_start."/>
+    <field name="lossVersion" id="8" type="int64" description="With an oracle timestamp: MetadataState.loss_version."/>
+    <group name="voters" id="4" description="With an oracle timestamp: the processes that can confirm it.">
       <field name="nonce" id="5" type="int64"/>
     </group>
   </sbe:message>
 
   <sbe:message name="RelayReply" id="66">
-    <field name="tick" id="1" type="int64" description="A confirmed tick, which the relay requested after the call had arrived."/>
+    <field name="oracleTimestamp" id="1" type="int64" description="A confirmed timestamp, which the relay requested after the call had arrived."/>
     <field name="residueStart" id="2" type="int64" description="MetadataState.residue_start."/>
     <field name="lossVersion" id="3" type="int64" description="MetadataState.loss_version."/>
   </sbe:message>

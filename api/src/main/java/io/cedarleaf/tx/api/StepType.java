@@ -109,7 +109,7 @@ public enum StepType {
     return of(step.getOperation());
   }
 
-  static InvalidRequestException createUnknownOperation(String operation) {
+  public static InvalidRequestException createUnknownOperation(String operation) {
     return InvalidRequestException.createInvalid(
         "operation is %s; expected one of %s".formatted(operation, Arrays.toString(values())));
   }

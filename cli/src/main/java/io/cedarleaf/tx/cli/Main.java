@@ -6,6 +6,8 @@ import io.cedarleaf.tx.cli.backup.ExportCommand;
 import io.cedarleaf.tx.cli.backup.ImportCommand;
 import io.cedarleaf.tx.cli.backup.RestoreCommand;
 import io.cedarleaf.tx.cli.backup.RetentionCommand;
+import io.cedarleaf.tx.cli.common.CommandProvider;
+import io.cedarleaf.tx.cli.common.LocalPaths;
 import io.cedarleaf.tx.cli.data.AttachedText;
 import io.cedarleaf.tx.cli.data.DataCommand;
 import io.cedarleaf.tx.cli.data.GetCommand;

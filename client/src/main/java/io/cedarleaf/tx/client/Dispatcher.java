@@ -6,11 +6,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestValidator;
 import io.cedarleaf.tx.api.wire.RequestView;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -425,7 +425,7 @@ final class Dispatcher implements Transport.Listener {
       return waitedNanos >= 0;
     }
     Route route = router.getRoute(call);
-    if (route != null && route.isOvertaken(call, waitedNanos, nowNanos)) {
+    if (route != null && route.hasNewerLeader(call, waitedNanos, nowNanos)) {
       return true;
     }
     if (call.shouldBypassDownload()

@@ -72,7 +72,7 @@ final class Route {
   }
 
   /** Returns whether another node has taken over the shard since call was sent. */
-  boolean isOvertaken(Call call, long waitedNanos, long nowNanos) {
+  boolean hasNewerLeader(Call call, long waitedNanos, long nowNanos) {
     if (call.node != null
         && call.node.stalled
         && !replicas.isEmpty()

@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.harness;
 
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.harness.faults.TemporaryCluster;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.config.NodeConfig;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.WorkloadOptions;

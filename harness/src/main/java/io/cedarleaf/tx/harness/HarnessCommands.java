@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.harness;
 
-import io.cedarleaf.tx.cli.CommandProvider;
+import io.cedarleaf.tx.cli.common.CommandProvider;
 import io.cedarleaf.tx.harness.faults.DrillCommand;
 import io.cedarleaf.tx.harness.faults.FaultsCommand;
 import io.cedarleaf.tx.harness.workload.WorkloadCommand;

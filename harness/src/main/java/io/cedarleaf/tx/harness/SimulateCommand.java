@@ -2,7 +2,7 @@ package io.cedarleaf.tx.harness;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.simulation.Simulation;
 import io.cedarleaf.tx.simulation.SimulationResult;
 import java.util.ArrayList;

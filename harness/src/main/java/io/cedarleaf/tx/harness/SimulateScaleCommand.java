@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.harness;
 
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.simulation.ScaleOptions;
 import io.cedarleaf.tx.simulation.ScaleReport;
 import io.cedarleaf.tx.simulation.ScaleSimulation;

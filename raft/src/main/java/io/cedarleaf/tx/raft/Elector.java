@@ -22,7 +22,7 @@ final class Elector {
   private final ReplicaState state;
   private final RandomGenerator random;
   private @Nullable Election election;
-  private int leaderId = RaftReplica.NO_NODE;
+  private int leaderId = Memberships.NO_NODE;
   private long leaderNonce;
   private long leaderContactTick;
   private long deadlineTick;
@@ -60,13 +60,13 @@ final class Elector {
     } else if (leaderId == state.nodeId) {
       resetDeadline();
     }
-    leaderId = RaftReplica.NO_NODE;
+    leaderId = Memberships.NO_NODE;
     election = null;
   }
 
   /** Campaigns without a full timeout if no leader is known: at once on the preferred leader. */
   void shortenElectionTimeout() {
-    if (leaderId != RaftReplica.NO_NODE || election != null) {
+    if (leaderId != Memberships.NO_NODE || election != null) {
       return;
     }
     if (state.getVoterIds().indexOf(state.nodeId) == 0) {
@@ -92,7 +92,7 @@ final class Elector {
     if (nodeId != leaderId || nodeId == state.nodeId) {
       return;
     }
-    leaderId = RaftReplica.NO_NODE;
+    leaderId = Memberships.NO_NODE;
     List<Integer> survivorIds = state.getVoterIds().stream().filter(id -> id != nodeId).toList();
     int index = survivorIds.indexOf(state.nodeId);
     if (index >= 0) {
@@ -128,7 +128,7 @@ final class Elector {
   }
 
   private void startPreVote(boolean eligible) {
-    leaderId = RaftReplica.NO_NODE;
+    leaderId = Memberships.NO_NODE;
     resetDeadline();
     election = eligible && canCampaign() ? Election.createPreVote(state) : null;
     if (election != null) {
@@ -260,7 +260,7 @@ final class Elector {
   boolean isDisruptive(RaftMessage request) {
     boolean leaderAlive =
         leaderId == state.nodeId
-            || (leaderId != RaftReplica.NO_NODE
+            || (leaderId != Memberships.NO_NODE
                 && state.nowTick - leaderContactTick < state.options.minElectionTicks());
     // mutation raft-leader-twin-request: replace `request.getNonce() != leaderNonce` with
     // `leaderNonce == 0`
@@ -347,7 +347,7 @@ final class Elector {
   }
 
   private void startVote(Election vote) {
-    leaderId = RaftReplica.NO_NODE;
+    leaderId = Memberships.NO_NODE;
     state.setTerm(vote.chooseTerm(state.getTerm()));
     state.recordVote(state.nodeId, state.nonce);
     state.mayBeNamed = true;

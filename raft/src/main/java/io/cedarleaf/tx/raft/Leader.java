@@ -27,7 +27,7 @@ final class Leader {
   private long requestedRound;
   private long startedRound;
   private long confirmedRound;
-  private int transferTargetId = RaftReplica.NO_NODE;
+  private int transferTargetId = Memberships.NO_NODE;
   private long transferDeadlineTick;
   private boolean timeoutNowDue;
 
@@ -68,7 +68,7 @@ final class Leader {
 
   boolean canPropose() {
     long completedIndex = Math.min(state.applier.getAppliedIndex(), log.getDurableIndex());
-    return transferTargetId == RaftReplica.NO_NODE
+    return transferTargetId == Memberships.NO_NODE
         && log.getCachedBytesAbove(completedIndex) < state.options.maxUncommittedBytes();
   }
 
@@ -103,7 +103,7 @@ final class Leader {
   }
 
   boolean startTransfer(int targetId) {
-    if (transferTargetId != RaftReplica.NO_NODE
+    if (transferTargetId != Memberships.NO_NODE
         || targetId == state.nodeId
         || !state.getVoterIds().contains(targetId)
         || !isCaughtUp(targetId)) {
@@ -198,13 +198,13 @@ final class Leader {
             && log.isMembershipCommitted()
             && !state.getVoterIds().contains(state.nodeId);
     boolean mustStepDown = removed || state.isDiskStalled();
-    if (transferTargetId != RaftReplica.NO_NODE && state.nowTick >= transferDeadlineTick) {
-      transferTargetId = RaftReplica.NO_NODE;
+    if (transferTargetId != Memberships.NO_NODE && state.nowTick >= transferDeadlineTick) {
+      transferTargetId = Memberships.NO_NODE;
       if (mustStepDown) {
         return false;
       }
     }
-    if (mustStepDown && transferTargetId == RaftReplica.NO_NODE) {
+    if (mustStepDown && transferTargetId == Memberships.NO_NODE) {
       // If every disk is slow, another leader would be no better.
       boolean transferring = transferToVoterAbove(removed ? 0 : log.getDurableIndex());
       if (removed && !transferring) {
@@ -265,7 +265,7 @@ final class Leader {
     // mutation raft-one-membership-change: delete `&& log.isMembershipCommitted()`
     return log.getCommitIndex() >= firstIndex
         && log.isMembershipCommitted()
-        && transferTargetId == RaftReplica.NO_NODE;
+        && transferTargetId == Memberships.NO_NODE;
   }
 
   private void advanceMembership() {

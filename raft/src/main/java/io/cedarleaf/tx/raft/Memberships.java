@@ -7,7 +7,9 @@ import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 
 /** Reads and edits the voter slots of a membership. */
-final class Memberships {
+public final class Memberships {
+  public static final int NO_NODE = -1;
+
   static final long VACANT = 0;
 
   private Memberships() {}

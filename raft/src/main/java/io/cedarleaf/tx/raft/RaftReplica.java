@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group. The package documentation states the required call order. */
 public final class RaftReplica {
-  public static final int NO_NODE = -1;
 
   private final ReplicaState state;
   private final RaftLog log;
@@ -113,7 +112,7 @@ public final class RaftReplica {
     boolean isNewTerm = message.getTerm() > getTerm();
     observeTerm(message.getTerm());
     if (message.getControl().hasStartNotice()) {
-      if (getLeaderId() == NO_NODE) {
+      if (getLeaderId() == Memberships.NO_NODE) {
         // A replica that lacks the map's committed position sends no vote request before its trust.
         elector.reportNewerDamagedLog(message);
       }
@@ -296,8 +295,8 @@ public final class RaftReplica {
    * Returns whether this replica, or a leader that it hears from, has committed further entries.
    */
   public boolean isBehind() {
-    // mutation memory-silent-leader: delete `&& getLeaderId() != NO_NODE`
-    boolean hasLeader = follower != null && getLeaderId() != NO_NODE;
+    // mutation memory-silent-leader: delete `&& getLeaderId() != Memberships.NO_NODE`
+    boolean hasLeader = follower != null && getLeaderId() != Memberships.NO_NODE;
     return getAppliedIndex() < getCommitIndex()
         || (hasLeader && getAppliedIndex() < verifyNotNull(follower).getLeaderCommitIndex());
   }
@@ -425,7 +424,7 @@ public final class RaftReplica {
    * because a damaged replica has a newer log.
    */
   public boolean isBlockedByDataLoss() {
-    return getLeaderId() == NO_NODE
+    return getLeaderId() == Memberships.NO_NODE
         && (Quorum.couldHaveCommitted(state.getElectionMembership(), this::isLostNode)
             || elector.awaitsDamagedReplica());
   }
@@ -447,10 +446,10 @@ public final class RaftReplica {
    * for a damaged replica that no longer answers.
    */
   public boolean trustDisk(boolean acceptDataLoss) {
-    if (acceptDataLoss && getLeaderId() == NO_NODE) {
+    if (acceptDataLoss && getLeaderId() == Memberships.NO_NODE) {
       state.damagedLogReports.recordAcceptedLoss();
     }
-    if (!isRecovering() || getLeaderId() != NO_NODE) {
+    if (!isRecovering() || getLeaderId() != Memberships.NO_NODE) {
       return true;
     }
     if (lacksData() && !acceptDataLoss) {
@@ -530,7 +529,7 @@ public final class RaftReplica {
    */
   public void reportStoreDamaged(String cause) {
     applier.markStoreDamaged(cause);
-    if (follower == null || getLeaderId() == NO_NODE) {
+    if (follower == null || getLeaderId() == Memberships.NO_NODE) {
       stepDown();
     }
   }
@@ -552,7 +551,7 @@ public final class RaftReplica {
     return state.getTerm();
   }
 
-  /** Returns the leader's node ID, or {@link #NO_NODE}. */
+  /** Returns the leader's node ID, or {@link Memberships#NO_NODE}. */
   public int getLeaderId() {
     return elector.getLeaderId();
   }
@@ -708,7 +707,7 @@ public final class RaftReplica {
       elector.recordLeaderContact(state.nodeId);
       leader = new Leader(state, wonElection);
     }
-    hasKnownLeader |= getLeaderId() != NO_NODE;
+    hasKnownLeader |= getLeaderId() != Memberships.NO_NODE;
   }
 
   /** A leader's unapplied entries stay cached, because their size limits its proposals. */

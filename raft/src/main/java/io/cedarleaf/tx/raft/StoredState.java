@@ -28,7 +28,7 @@ public record StoredState(
   /** Returns the state of an empty disk. */
   public static StoredState createEmpty(Membership initialMembership) {
     return new StoredState(
-        HardState.newBuilder().setVotedFor(RaftReplica.NO_NODE).build(),
+        HardState.newBuilder().setVotedFor(Memberships.NO_NODE).build(),
         SnapshotMetadata.newBuilder().setMembership(initialMembership).build(),
         0,
         0,

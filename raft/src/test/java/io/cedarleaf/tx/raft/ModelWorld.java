@@ -72,7 +72,7 @@ final class ModelWorld {
   final Set<Integer> uninformedIds = new TreeSet<>();
 
   /** The node with an old copy or a second process that has not recovered, or NO_NODE. */
-  int outdatedId = RaftReplica.NO_NODE;
+  int outdatedId = Memberships.NO_NODE;
 
   /** A disk was trusted, and not all nodes have recovered since. */
   boolean hasOpenTrust;
@@ -81,7 +81,7 @@ final class ModelWorld {
   boolean needsCurrentLog;
 
   FakeDisk diskCopy;
-  int diskCopyId = RaftReplica.NO_NODE;
+  int diskCopyId = Memberships.NO_NODE;
 
   private final Set<Membership> seenMemberships =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -106,7 +106,7 @@ final class ModelWorld {
     if (needsCurrentLog && fault != Fault.START) {
       return false;
     }
-    boolean isOnlyLoss = outdatedId == RaftReplica.NO_NODE || outdatedId == node.id;
+    boolean isOnlyLoss = outdatedId == Memberships.NO_NODE || outdatedId == node.id;
     boolean mayBeOutdated =
         isOnlyLoss && !hasOpenTrust && Set.of(node.id).containsAll(wipedIds) && !hasClone(node);
     return switch (fault) {
@@ -120,22 +120,22 @@ final class ModelWorld {
       case DELETE_MARK -> node.disk.markedLost;
       case ROLL_BACK_BESIDE_CURRENT_LOG ->
           diskCopyId == node.id
-              && outdatedId == RaftReplica.NO_NODE
+              && outdatedId == Memberships.NO_NODE
               && wipedIds.isEmpty()
               && cluster.partitionedNodes.isEmpty()
               && cluster.nodes.stream().anyMatch(other -> other.id != node.id && isCurrent(other));
       case SWITCH_ADMISSION_LOSS -> uninformedIds.contains(node.id) || wipedIds.contains(node.id);
       case CLONE_BESIDE_EMPTY_DISK ->
-          outdatedId == RaftReplica.NO_NODE
+          outdatedId == Memberships.NO_NODE
               && !hasOpenTrust
               && node.isRunning()
               && wipedIds.size() == 1
               && !wipedIds.contains(node.id);
       case TRUST ->
-          outdatedId == RaftReplica.NO_NODE
+          outdatedId == Memberships.NO_NODE
               && node.isRunning()
               && node.replica.getVoterState() instanceof VoterState.Recovering
-              && node.replica.getLeaderId() == RaftReplica.NO_NODE;
+              && node.replica.getLeaderId() == Memberships.NO_NODE;
       case WAIT_FOR_DEMOTION -> node.isLeader();
       case MOVE -> cluster.getLeader() != null;
     };
@@ -259,8 +259,8 @@ final class ModelWorld {
 
   private void endRecoveredLosses() {
     wipedIds.removeIf(this::hasRecovered);
-    if (outdatedId != RaftReplica.NO_NODE && hasRecovered(outdatedId)) {
-      outdatedId = RaftReplica.NO_NODE;
+    if (outdatedId != Memberships.NO_NODE && hasRecovered(outdatedId)) {
+      outdatedId = Memberships.NO_NODE;
       needsCurrentLog = false;
     }
     if (cluster.nodes.stream().allMatch(node -> hasRecovered(node.id))

@@ -404,7 +404,7 @@ final class Simulation {
   private void trustDiskAsDocumented(TestNode node) {
     if (node.isRunning()
         && node.replica.isRecovering()
-        && node.replica.getLeaderId() == RaftReplica.NO_NODE
+        && node.replica.getLeaderId() == Memberships.NO_NODE
         && (marksLostDisks || lostDisks.isEmpty())) {
       node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
       trustEndIndex = cluster.getHighestIndex() + 1;

@@ -17,6 +17,10 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.server.grpc.AdminRelay;
+import io.cedarleaf.tx.server.grpc.AdminService;
+import io.cedarleaf.tx.server.grpc.OpenCallLimit;
+import io.cedarleaf.tx.server.grpc.RequestStream;
 import io.cedarleaf.tx.server.http.AsteriskTargetGuard;
 import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
@@ -24,9 +28,11 @@ import io.cedarleaf.tx.server.http.SlownessHeader;
 import io.cedarleaf.tx.server.http.UpgradeFilter;
 import io.cedarleaf.tx.server.http.UploadTracker;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
+import io.cedarleaf.tx.server.request.Caller;
+import io.cedarleaf.tx.server.runtime.RequestDispatcher;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.ConnectionLimit;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.grpc.MethodDescriptor;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -38,7 +44,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client port: gRPC, HTTP/JSON, health checks, metrics and the status page. */
-final class ClientServer implements AutoCloseable {
+public final class ClientServer implements AutoCloseable {
   /** So large that paused calls, whose windows the memory budget bounds, never block the others. */
   private static final int CONNECTION_WINDOW_BYTES = 1 << 30;
 
@@ -157,7 +163,7 @@ final class ClientServer implements AutoCloseable {
     server.close();
   }
 
-  static void configureHttp2(ServerBuilder builder) {
+  public static void configureHttp2(ServerBuilder builder) {
     builder
         .http2InitialStreamWindowSize(RequestStream.WINDOW_BYTES)
         .http2StreamWindowUpdateRatio(WINDOW_UPDATE_RATIO)

@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.server.grpc.AdminRelay;
+import io.cedarleaf.tx.server.grpc.AdminService;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.server.runtime.RequestDispatcher;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
-import io.cedarleaf.tx.server.cluster.DataDirectory;
-import io.cedarleaf.tx.server.cluster.MetadataLoader;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
+import io.cedarleaf.tx.server.bootstrap.MetadataLoader;
+import io.cedarleaf.tx.server.config.NodeConfig;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.server.runtime.MapStore;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;

@@ -55,7 +55,7 @@ final class BackupReader {
     // As a read of no keys, the snapshot is checked against all earlier acknowledgments.
     Consumer<ReadResult> recorder = cluster.recordRead(ReadRequest.getDefaultInstance());
     return client
-        .fetchTick()
+        .fetchTimestamp()
         .thenCompose(
             snapshot -> {
               recorder.accept(ReadResult.newBuilder().setSnapshot(snapshot).build());

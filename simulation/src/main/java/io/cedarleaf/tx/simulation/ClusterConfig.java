@@ -9,7 +9,7 @@ import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.raft.RaftOptions;
-import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
@@ -182,7 +182,7 @@ public record ClusterConfig(
             chooseValue(random, 4, 16_384, 16_384, 16_384),
             TransactionOptions.DEFAULT.maxRequestBytes(),
             chooseValue(random, 2, 4, 32),
-            chooseValue(random, 0, 0, 0, TransactionOptions.DEFAULT.maxDirectTickNodeCount())),
+            chooseValue(random, 0, 0, 0, TransactionOptions.DEFAULT.maxDirectTimestampNodeCount())),
         new RaftOptions(
             raft.heartbeatTicks(),
             raft.minElectionTicks(),

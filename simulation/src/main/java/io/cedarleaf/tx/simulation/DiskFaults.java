@@ -4,8 +4,8 @@ import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

@@ -2,14 +2,14 @@ package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.server.frame.FrameRecord;
+import io.cedarleaf.tx.server.frame.RecordRoute;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.HealthProbe;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
-import io.cedarleaf.tx.server.transport.FrameRecord;
-import io.cedarleaf.tx.server.transport.RecordRoute;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;

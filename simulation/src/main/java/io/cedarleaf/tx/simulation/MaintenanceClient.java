@@ -64,9 +64,10 @@ final class MaintenanceClient {
         cluster.getEvents()::schedule, 1, _ -> inputs.hasNext() ? task.apply(inputs.next()) : null);
   }
 
-  CompletableFuture<Long> fetchTick() {
+  CompletableFuture<Long> fetchTimestamp() {
     return sendToShard(0, MaintenanceRequest.newBuilder().setDescribe(true))
-        .thenApply(response -> requireAccepted(response).getMaintenanceState().getTick());
+        .thenApply(
+            response -> requireAccepted(response).getMaintenanceState().getOracleTimestamp());
   }
 
   CompletableFuture<Void> createDelay(Duration delay) {

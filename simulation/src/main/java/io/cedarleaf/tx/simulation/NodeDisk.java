@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.storage.kv.MemoryStore;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.storage.fake.MemoryStore;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -51,8 +51,8 @@ final class RestoreRun {
     CompletableFuture<?> restore =
         sendToAllShards(RestoreRequest.newBuilder().setBeginSnapshot(backup.snapshot()))
             .thenCompose(_ -> client.runOnAllShards(this::loadShard))
-            .thenCompose(_ -> client.fetchTick())
-            .thenApply(tick -> RestoreFinish.newBuilder().setHorizon(tick))
+            .thenCompose(_ -> client.fetchTimestamp())
+            .thenApply(oracleTimestamp -> RestoreFinish.newBuilder().setHorizon(oracleTimestamp))
             .thenCompose(finish -> sendToAllShards(RestoreRequest.newBuilder().setFinish(finish)));
     cluster.runFor(FAULT_DURATION);
     faults.repairAll();

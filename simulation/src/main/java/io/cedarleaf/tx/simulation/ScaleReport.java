@@ -18,7 +18,7 @@ public record ScaleReport(
    * @param byteRatePerNode the serialized size of those frames
    * @param maxNodeFrameRate frames that the busiest node sends and receives
    * @param oracleFrameRate the same for the busiest replica of the metadata group
-   * @param oracleRequestRate tick requests that the busiest such replica gets from other nodes
+   * @param oracleRequestRate timestamp requests that the busiest such replica gets from other nodes
    */
   public record Traffic(
       long durationMillis,
@@ -59,7 +59,7 @@ public record ScaleReport(
           .append(
               "  busiest node: %,.0f frames/s in and out%n".formatted(traffic.maxNodeFrameRate()))
           .append(
-              "  oracle's node: %,.0f frames/s in and out, %,.0f tick requests/s%n"
+              "  oracle's node: %,.0f frames/s in and out, %,.0f timestamp requests/s%n"
                   .formatted(traffic.oracleFrameRate(), traffic.oracleRequestRate()))
           .append(
               phase.saves().count() == 0

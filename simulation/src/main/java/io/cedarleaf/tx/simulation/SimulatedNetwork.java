@@ -2,8 +2,8 @@ package io.cedarleaf.tx.simulation;
 
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.server.transport.FrameCopy;
-import io.cedarleaf.tx.server.transport.FrameWriter;
+import io.cedarleaf.tx.server.frame.FrameCopy;
+import io.cedarleaf.tx.server.frame.FrameWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.server.loop.LoopEnvironment;
-import io.cedarleaf.tx.server.loop.LoopIdentity;
+import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.loop.NodeLoop;
-import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.context.LoopIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;

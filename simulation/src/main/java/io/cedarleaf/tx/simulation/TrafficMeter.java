@@ -1,11 +1,11 @@
 package io.cedarleaf.tx.simulation;
 
-import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TIMESTAMP;
 
 import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.server.frame.FrameCopy;
+import io.cedarleaf.tx.server.frame.FrameRecord;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
-import io.cedarleaf.tx.server.transport.FrameCopy;
-import io.cedarleaf.tx.server.transport.FrameRecord;
 import io.cedarleaf.tx.simulation.ScaleReport.MessageType;
 import io.cedarleaf.tx.simulation.ScaleReport.Traffic;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -30,13 +30,13 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
 
   private final Map<String, TypeCounts> countsByType = new TreeMap<>();
   private final long[] nodeFrameCounts;
-  private final long[] tickRequestCounts;
+  private final long[] timestampRequestCounts;
   private long frameCount;
   private long byteCount;
 
   TrafficMeter(int nodeCount) {
     nodeFrameCounts = new long[nodeCount];
-    tickRequestCounts = new long[nodeCount];
+    timestampRequestCounts = new long[nodeCount];
   }
 
   @Override
@@ -52,8 +52,9 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
       counts.messageCount++;
       counts.byteCount += record.body().size();
       frameTypes.add(counts);
-      if (message instanceof TransactionMessage transaction && transaction.getType() == GET_TICK) {
-        tickRequestCounts[targetId]++;
+      if (message instanceof TransactionMessage transaction
+          && transaction.getType() == GET_TIMESTAMP) {
+        timestampRequestCounts[targetId]++;
       }
     }
     for (TypeCounts counts : frameTypes) {
@@ -73,7 +74,7 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
         byteCount / nodeSeconds,
         Arrays.stream(nodeFrameCounts).max().orElseThrow() / seconds,
         oracleNodeIds.stream().mapToLong(id -> nodeFrameCounts[id]).max().orElseThrow() / seconds,
-        Arrays.stream(tickRequestCounts).max().orElseThrow() / seconds,
+        Arrays.stream(timestampRequestCounts).max().orElseThrow() / seconds,
         countsByType.entrySet().stream()
             .map(entry -> createMessageType(entry.getKey(), entry.getValue()))
             .sorted(Comparator.comparingDouble(MessageType::frameShare).reversed())

@@ -6,7 +6,7 @@ import io.cedarleaf.tx.api.NodeGrid;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -81,7 +81,7 @@ class BlockedDiskReportTest extends ScriptedTest {
       value = readField(value, fieldName);
     }
     var constructor =
-        Class.forName("io.cedarleaf.tx.storage.LoadProgress").getDeclaredConstructor();
+        Class.forName("io.cedarleaf.tx.storage.mvcc.LoadProgress").getDeclaredConstructor();
     constructor.setAccessible(true);
     Set.class.getMethod("add", Object.class).invoke(value, constructor.newInstance());
   }

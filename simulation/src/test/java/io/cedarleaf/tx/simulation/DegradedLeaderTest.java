@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
-import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.server.frame.FrameCopy;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -9,7 +9,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

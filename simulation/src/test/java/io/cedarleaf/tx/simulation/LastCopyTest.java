@@ -23,11 +23,11 @@ import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
-import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -238,7 +238,7 @@ class LastCopyTest extends ScriptedTest {
   void salvagesAValueThatAReplicaHasOnlyInARestoredPage(RecordKind kind) throws IOException {
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
     var maintenance = new MaintenanceClient(cluster);
-    long snapshot = cluster.waitFor(maintenance.fetchTick());
+    long snapshot = cluster.waitFor(maintenance.fetchTimestamp());
     ByteString value = ByteString.copyFromUtf8(createValue(ITEM));
     var keyRecord = KeyRecord.newBuilder().setKey(getKey(0, ITEM)).setKind(kind);
     keyRecord.getVersionBuilder().setTimestamp(snapshot);
@@ -255,7 +255,7 @@ class LastCopyTest extends ScriptedTest {
     sendRestore(maintenance, RestoreRequest.newBuilder().setBeginSnapshot(snapshot));
     var page = BackupPage.newBuilder().addRecords(keyRecord);
     sendRestore(maintenance, RestoreRequest.newBuilder().setLoad(page));
-    long horizon = cluster.waitFor(maintenance.fetchTick());
+    long horizon = cluster.waitFor(maintenance.fetchTimestamp());
     var finish = RestoreFinish.newBuilder().setHorizon(horizon);
     sendRestore(maintenance, RestoreRequest.newBuilder().setFinish(finish));
     cluster.runFor(SECOND);

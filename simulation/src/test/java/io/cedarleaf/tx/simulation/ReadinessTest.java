@@ -3,8 +3,8 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.raft.Memberships;
 import io.cedarleaf.tx.raft.RaftMessage;
-import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,7 +89,7 @@ class ReadinessTest extends ScriptedTest {
   private void waitUntilLeaderIsUnknown(int nodeId) {
     assertThat(
             cluster.runUntil(
-                () -> getStatus(nodeId).getLeaderId() == RaftReplica.NO_NODE,
+                () -> getStatus(nodeId).getLeaderId() == Memberships.NO_NODE,
                 SECOND.multipliedBy(5)))
         .isTrue();
   }

@@ -2,7 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import org.junit.jupiter.api.Test;
 
 class StoreBacklogHandoverTest {

@@ -9,7 +9,7 @@ import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.List;

@@ -2,16 +2,16 @@ package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
-import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
-import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.transaction.participant.IntentQuota;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.transaction.participant.LeaderIntentLimit;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
-import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -19,7 +19,7 @@ import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.state.ShardState;
 import io.cedarleaf.tx.transaction.state.StagingReservations;
 import io.cedarleaf.tx.transaction.state.UnresolvedTransactions;
-import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.agrona.DirectBuffer;
@@ -34,12 +34,12 @@ final class Shard implements GroupReplica {
 
   private final LongFunction<ShardLeader> leaderFactory;
   private final int shard;
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final Messenger messenger;
   private final ReplicatedLog log;
   private final ShardStore store;
   private final ShardState state;
-  private final TickClient ticks;
+  private final TimestampClient timestampClient;
 
   /** The transactions that survived a data loss here. They settle before an operator can ask. */
   private UnresolvedList survivorsOfLoss = UnresolvedList.getDefaultInstance();
@@ -50,19 +50,19 @@ final class Shard implements GroupReplica {
 
   Shard(
       int shard,
-      LoopContext context,
+      ProtocolContext context,
       LoopScratch scratch,
-      IntentQuota intentQuota,
-      Router router,
-      TickClient ticks,
+      LeaderIntentLimit intentLimit,
+      ShardRpcClient rpcClient,
+      TimestampClient timestampClient,
       ReplicatedLog log,
       ShardStore store) {
     this.shard = shard;
     this.context = context;
-    this.messenger = router.messenger;
+    this.messenger = rpcClient.messenger;
     this.nextStagingReportNanos = context.getNowNanos();
     this.log = log;
-    this.ticks = ticks;
+    this.timestampClient = timestampClient;
     this.store = store;
     this.state = new ShardState(store, context.environment.getBufferPool(), scratch.applier);
     // A legal transaction must not fill the staged share alone, which would refuse its last steps.
@@ -71,9 +71,9 @@ final class Shard implements GroupReplica {
     this.leaderFactory =
         term ->
             new ShardLeader(
-                new Leadership(shard, term, context, router, ticks, log, store, state),
+                new Leadership(shard, term, context, rpcClient, timestampClient, log, store, state),
                 scratch,
-                intentQuota);
+                intentLimit);
   }
 
   @Override
@@ -163,7 +163,8 @@ final class Shard implements GroupReplica {
   public void fillStatus(ReplicaStatus.Builder status) {
     status
         .setServing(leader != null && leader.isServing())
-        .setHighestTimestamp(Math.max(state.getHighestTimestamp(), ticks.getNewestTick()))
+        .setHighestTimestamp(
+            Math.max(state.getHighestTimestamp(), timestampClient.getNewestTimestamp()))
         .setOutcomeHorizonMillis(state.maintenance.getState().getOutcomeHorizonMillis())
         .setRestoring(state.maintenance.isRestoring())
         .setValidatedIntentCount(state.validatedIntents.size())
@@ -190,8 +191,8 @@ final class Shard implements GroupReplica {
   }
 
   /**
-   * A read names a tick, which must not reach a lost leader. A home that does not know of the loss
-   * could apply a lost leader's watermark to a new intent, since log indexes repeat.
+   * A read names an oracle timestamp, which must not reach a lost leader. A home that does not know
+   * of the loss could apply a lost leader's watermark to a new intent, since log indexes repeat.
    */
   private boolean agreesOnLoss(TransactionMessage call, long leaderTerm) {
     // mutation loss-refuse-validation: replace `== context` with `<= context`

@@ -16,7 +16,7 @@ import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.maintenance.AbortDetailEraser;
 import io.cedarleaf.tx.transaction.maintenance.Maintainer;
 import io.cedarleaf.tx.transaction.maintenance.OutcomePurger;
-import io.cedarleaf.tx.transaction.participant.IntentQuota;
+import io.cedarleaf.tx.transaction.participant.LeaderIntentLimit;
 import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -47,7 +47,7 @@ final class ShardLeader {
   private final SettleRequestHandler settleHandler;
   private final Stager stager;
   private final Participant participant;
-  private final IntentQuota intentQuota;
+  private final LeaderIntentLimit intentLimit;
   private final Reader reader;
   private final Sweeper sweeper;
   private final Maintainer maintainer;
@@ -57,11 +57,11 @@ final class ShardLeader {
   private boolean serving;
   private long unappliedBytes;
 
-  /** This leader has no floor, and has requested no tick for one. */
+  /** This leader has no floor, and has requested no oracle timestamp for one. */
   private boolean needsFloor;
 
-  ShardLeader(Leadership leadership, LoopScratch scratch, IntentQuota intentQuota) {
-    this.intentQuota = intentQuota;
+  ShardLeader(Leadership leadership, LoopScratch scratch, LeaderIntentLimit intentLimit) {
+    this.intentLimit = intentLimit;
     this.leadership = leadership;
     this.proposers = leadership.proposals::takeProposer;
     this.validator = new Validator(leadership, scratch.validations);
@@ -71,7 +71,7 @@ final class ShardLeader {
     this.coordinator = new Coordinator(leadership, records, validator, validator.claims, resolver);
     this.settleHandler = new SettleRequestHandler(leadership, records);
     this.stager = new Stager(leadership, records);
-    this.participant = new Participant(validator, intentQuota);
+    this.participant = new Participant(validator, intentLimit);
     this.reader = new Reader(validator, scratch.reads);
     this.sweeper = new Sweeper(validator, coordinator, participant);
     this.maintainer = new Maintainer(leadership);
@@ -81,29 +81,31 @@ final class ShardLeader {
 
   /** Every entry of earlier terms must have been applied. */
   void start() {
-    intentQuota.addTable(validator.claims);
-    leadership.ticks.reportUsedTimestamp(leadership.state.getNewestCommitTimestamp());
-    // mutation transaction-ceiling-used-tick: delete statement
-    leadership.ticks.reportUsedTimestamp(leadership.state.getReadCeiling() - ReadCeiling.INTERVAL);
-    leadership.ticks.reportReadCeiling(leadership.state.getReadCeiling());
+    intentLimit.addTable(validator.claims);
+    leadership.timestampClient.reportUsedTimestamp(leadership.state.getNewestCommitTimestamp());
+    // mutation transaction-ceiling-used-timestamp: delete statement
+    leadership.timestampClient.reportUsedTimestamp(
+        leadership.state.getReadCeiling() - ReadCeiling.INTERVAL);
+    leadership.timestampClient.reportReadCeiling(leadership.state.getReadCeiling());
     // mutation transaction-new-leader-floor: replace `fetchFloor()` with `startServing(0)`
     fetchFloor();
   }
 
   private void fetchFloor() {
-    // Once the map has the loss, a tick proves that no loop gets a later one without that map.
+    // Once the map has the loss, an oracle timestamp proves that no loop gets a later one without
+    // that map.
     needsFloor =
         leadership.context.getLossTerm(leadership.shard) < leadership.log.getLastLoss().getTerm();
     // mutation loss-wait-for-map: replace condition with `false`
     if (needsFloor) {
       return;
     }
-    leadership.ticks.fetchTick(
+    leadership.timestampClient.fetchTimestamp(
         leadership::isActive,
-        tick -> {
+        oracleTimestamp -> {
           // mutation transaction-ceiling-floor: replace condition with `true`
-          if (tick > leadership.state.getReadCeiling()) {
-            adoptLossAndServe(tick);
+          if (oracleTimestamp > leadership.state.getReadCeiling()) {
+            adoptLossAndServe(oracleTimestamp);
           } else {
             needsFloor = true;
           }
@@ -111,24 +113,24 @@ final class ShardLeader {
   }
 
   /** A client may have read a lost write at an earlier snapshot, which must therefore expire. */
-  private void adoptLossAndServe(long tick) {
+  private void adoptLossAndServe(long oracleTimestamp) {
     DataLoss loss = leadership.log.getLastLoss();
     if (leadership.state.getLossTerm() >= loss.getTerm()) {
-      startServing(tick);
+      startServing(oracleTimestamp);
       return;
     }
     var adoption =
         LossAdoption.newBuilder()
             .setLossTerm(loss.getTerm())
-            .setHorizon(tick)
+            .setHorizon(oracleTimestamp)
             .setOutcomeHorizonMillis(loss.getOutcomeHorizonMillis());
     leadership.proposals.propose(
-        Command.newBuilder().setAdoptLoss(adoption), _ -> startServing(tick));
+        Command.newBuilder().setAdoptLoss(adoption), _ -> startServing(oracleTimestamp));
   }
 
-  /** tick exceeds every timestamp that an earlier leader has read or committed. */
-  private void startServing(long tick) {
-    leadership.raiseFloor(tick);
+  /** oracleTimestamp exceeds every timestamp that an earlier leader has read or committed. */
+  private void startServing(long oracleTimestamp) {
+    leadership.raiseFloor(oracleTimestamp);
     serving = true;
     leadership.state.validatedIntents.forEachIntent(this::inheritIntent);
     resolver.resumeResolutions();
@@ -160,7 +162,7 @@ final class ShardLeader {
     leadership.stop();
     coordinator.stop();
     // mutation memory-intent-quota-release: delete statement
-    intentQuota.removeTable(validator.claims);
+    intentLimit.removeTable(validator.claims);
     inspectionCharges.releaseAll();
     addUnappliedBytes(-unappliedBytes);
   }
@@ -285,7 +287,7 @@ final class ShardLeader {
     releaseScratchMemory();
     if (serving) {
       records.checkDeadlines();
-      if (leadership.router.messenger.remoteCalls.isContended()) {
+      if (leadership.rpcClient.messenger.remoteCalls.isContended()) {
         // mutation memory-stalled-commits: delete statement
         coordinator.abortStalledCommits();
         // mutation memory-stalled-stagings: delete statement

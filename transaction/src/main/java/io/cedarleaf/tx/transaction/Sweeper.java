@@ -57,34 +57,35 @@ final class Sweeper {
       intent.resumeWaiters(leadership.context);
       validator.settler.settleIntent(intent);
     }
-    // With nothing to expire, only the horizon needs a tick, and idle shards spare the oracle.
+    // With nothing to expire, only the horizon needs a timestamp, and idle shards spare the oracle.
     boolean idle =
         leadership.state.openRecords.size() == 0 && leadership.state.stagedIntents.size() == 0;
     int intervalSweepCount =
         SWEEPS_PER_EXPIRY * (idle ? leadership.context.getIntervalFactor() : 1);
     if (++sweepCount % intervalSweepCount == 0) {
       long deadlineNanos = leadership.context.getDeadlineNanos(EXPIRY_TIMEOUT_MILLIS);
-      leadership.ticks.fetchTick(
+      leadership.timestampClient.fetchTimestamp(
           () -> leadership.isActiveBefore(deadlineNanos), this::removeExpiredState);
     }
   }
 
-  private void removeExpiredState(long tick) {
-    for (TransactionId id : findExpired(leadership.state.openRecords, tick)) {
+  private void removeExpiredState(long oracleTimestamp) {
+    for (TransactionId id : findExpired(leadership.state.openRecords, oracleTimestamp)) {
       leadership.context.countEvent(Event.STAGED_EXPIRED);
       coordinator.abort(id, AbortReason.ABORT_REASON_TIMED_OUT, EXPIRY_TIMEOUT_MILLIS, _ -> {});
     }
     long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
-    if (tick - lifetime - leadership.state.getHorizon() > lifetime / HORIZON_STEP_DIVISOR) {
+    if (oracleTimestamp - lifetime - leadership.state.getHorizon()
+        > lifetime / HORIZON_STEP_DIVISOR) {
       leadership.proposals.proposeLazily(
-          Command.newBuilder().setAdvanceHorizon(tick - lifetime), _ -> {});
+          Command.newBuilder().setAdvanceHorizon(oracleTimestamp - lifetime), _ -> {});
     }
   }
 
   /** Rotates through a long list, so that aborts which cannot be applied yet delay no others. */
-  private List<TransactionId> findExpired(StagingTable table, long tick) {
+  private List<TransactionId> findExpired(StagingTable table, long oracleTimestamp) {
     List<List<TransactionId>> batches =
-        Lists.partition(table.findExpiredIds(tick), MAX_EXPIRY_COUNT);
+        Lists.partition(table.findExpiredIds(oracleTimestamp), MAX_EXPIRY_COUNT);
     return batches.isEmpty()
         ? List.of()
         : batches.get((int) (sweepCount / SWEEPS_PER_EXPIRY % batches.size()));

@@ -4,26 +4,26 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.memory.BufferViews;
-import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.gateway.ResponseSink;
-import io.cedarleaf.tx.transaction.participant.IntentQuota;
+import io.cedarleaf.tx.transaction.participant.LeaderIntentLimit;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
-import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.UnresolvedTransactions;
 import io.cedarleaf.tx.transaction.timestamp.Oracle;
-import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
@@ -35,27 +35,27 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class TransactionService {
   public static final long TICK_INTERVAL_NANOS = 10_000_000;
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final Messenger messenger;
-  private final Router router;
-  private final TickClient ticks;
+  private final ShardRpcClient rpcClient;
+  private final TimestampClient timestampClient;
   private final Gateway gateway;
   private final Int2ObjectHashMap<GroupReplica> replicas = new Int2ObjectHashMap<>();
   private final UnsafeBuffer receivedBytes = BufferViews.createView();
   private final TransactionMessage receivedMessage = new TransactionMessage();
   private final LoopScratch scratch = new LoopScratch();
-  private final IntentQuota intentQuota = new IntentQuota();
+  private final LeaderIntentLimit intentLimit = new LeaderIntentLimit();
   private final BitSet groupsWithDataLoss = new BitSet();
   private final int[] callCountsByGroup;
 
   public TransactionService(Environment environment, ClusterMap map, TransactionOptions options) {
-    this.context = new LoopContext(environment, map, options);
+    this.context = new ProtocolContext(environment, map, options);
     this.messenger =
         new Messenger(context, message -> handleMessage(environment.getNodeId(), message));
     this.callCountsByGroup = new int[context.shardMap.getGroupCount()];
-    this.router = new Router(context, messenger);
-    this.ticks = new TickClient(context, messenger);
-    this.gateway = new Gateway(context, router, ticks);
+    this.rpcClient = new ShardRpcClient(context, messenger);
+    this.timestampClient = new TimestampClient(context, messenger);
+    this.gateway = new Gateway(context, rpcClient, timestampClient);
   }
 
   /** Creates the state machine of a shard or the metadata group that this loop owns. */
@@ -63,7 +63,8 @@ public final class TransactionService {
     GroupReplica replica =
         group == context.shardMap.getMetadataGroup()
             ? new Oracle(group, context, log, store)
-            : new Shard(group, context, scratch, intentQuota, router, ticks, log, store);
+            : new Shard(
+                group, context, scratch, intentLimit, rpcClient, timestampClient, log, store);
     replicas.put(group, replica);
     return replica;
   }
@@ -85,8 +86,8 @@ public final class TransactionService {
   /** Adopts a newer map with the same shard count. */
   public void updateMap(ClusterMap map) {
     context.map = map;
-    ticks.updateRoute();
-    router.forgetLostLeaders();
+    timestampClient.updateRoute();
+    rpcClient.forgetLostLeaders();
     replicas.values().forEach(GroupReplica::followMap);
   }
 
@@ -102,12 +103,12 @@ public final class TransactionService {
   }
 
   public void updateLeader(int shard, int leaderId, long term) {
-    router.updateLeader(shard, leaderId, term);
+    rpcClient.updateLeader(shard, leaderId, term);
     context.runDeferredTasks();
   }
 
   public void reportNodeDown(int nodeId) {
-    router.reportNodeDown(nodeId);
+    rpcClient.reportNodeDown(nodeId);
   }
 
   /**
@@ -132,9 +133,9 @@ public final class TransactionService {
     } else if (message.getReply().hasDataLoss()) {
       context.dataLossReports.addReport(message.getGroup(), context.getNowNanos());
     } else if (message.getGroup() == context.shardMap.getMetadataGroup()) {
-      ticks.receiveReply(sourceNodeId, message);
+      timestampClient.receiveReply(sourceNodeId, message);
     } else {
-      router.receiveReply(sourceNodeId, message);
+      rpcClient.receiveReply(sourceNodeId, message);
     }
     // mutation memory-message-body: delete statement
     message.releaseBody();
@@ -147,10 +148,10 @@ public final class TransactionService {
     if (needsDataLossReport(message)) {
       responder.sendReply(Reply.newBuilder().setDataLoss(Empty.getDefaultInstance()));
     }
-    if (message.getType() == MessageType.RELAY_TICK) {
+    if (message.getType() == MessageType.RELAY_TIMESTAMP) {
       // The requester's timeout moves it to another relay, and its probes keep it there.
       if (sourceNodeId == context.environment.getNodeId() || !context.environment.isSlow()) {
-        ticks.relayTick(message, responder);
+        timestampClient.relayTimestamp(message, responder);
       }
     } else if (replica == null) {
       responder.sendNotLeader(-1);
@@ -162,9 +163,9 @@ public final class TransactionService {
 
   private boolean needsDataLossReport(TransactionMessage call) {
     int group = call.getGroup();
-    return call.getType() == MessageType.RELAY_TICK
+    return call.getType() == MessageType.RELAY_TIMESTAMP
         ? context.dataLossReports.hasReport(group, context.getNowNanos())
-        : (call.getCall().hasProbe() || call.getType() == MessageType.GET_TICK)
+        : (call.getCall().hasProbe() || call.getType() == MessageType.GET_TIMESTAMP)
             && groupsWithDataLoss.get(group);
   }
 
@@ -184,8 +185,8 @@ public final class TransactionService {
   public void tick() {
     scratch.releaseMemory();
     gateway.tick();
-    router.tick();
-    ticks.tick();
+    rpcClient.tick();
+    timestampClient.tick();
     replicas.values().forEach(GroupReplica::tick);
     context.runDeferredTasks();
   }
@@ -200,7 +201,7 @@ public final class TransactionService {
       gateway.finishTurn();
       context.runDeferredTasks();
       replicas.values().forEach(GroupReplica::finishTurn);
-      ticks.finishTurn();
+      timestampClient.finishTurn();
     } while (context.hasDeferredTasks());
   }
 

@@ -70,9 +70,10 @@ class AbortDetailsTest extends Scenario {
     var describe = MaintenanceRequest.newBuilder().setDescribe(true);
     startMaintenance(HOME, describe).awaitResponse(); // Makes the oracle change its residue.
     cluster.advanceMillis(50);
-    long tick = runMaintenance(HOME, describe).getTick();
+    long oracleTimestamp = runMaintenance(HOME, describe).getOracleTimestamp();
     runRestoreStep(
-        RestoreRequest.newBuilder().setFinish(RestoreFinish.newBuilder().setHorizon(tick)));
+        RestoreRequest.newBuilder()
+            .setFinish(RestoreFinish.newBuilder().setHorizon(oracleTimestamp)));
 
     cluster.advanceMillis(Duration.ofMinutes(63).toMillis());
 

@@ -47,8 +47,8 @@ class DataLossTest extends Scenario {
 
   @Test
   @DetectsMutation(
-      name = "loss-tick-version",
-      rule = "A loop accepts a tick only if its map has every loss.")
+      name = "loss-timestamp-version",
+      rule = "A loop accepts an oracle timestamp only if its map has every loss.")
   @DetectsMutation(
       name = "loss-stop-leader",
       rule = "A leader from before a loss in the map stops.")
@@ -236,28 +236,29 @@ class DataLossTest extends Scenario {
   void oracleStartsAboveTheCollectedTimestampAndKeepsItsResidue() {
     oracle.detachFollowers();
     cluster.advanceMillis(10_000);
-    long lostTick = takeSnapshot();
+    long lostOracleTimestamp = takeSnapshot();
     long minTimestamp =
-        Timestamps.findTickAbove(
-            lostTick + Timestamps.toInterval(Duration.ofHours(1)),
-            Timestamps.getResidue(lostTick) + 1);
+        Timestamps.findOracleTimestampAbove(
+            lostOracleTimestamp + Timestamps.toInterval(Duration.ofHours(1)),
+            Timestamps.getResidue(lostOracleTimestamp) + 1);
     TestReplica lostLeader =
         oracle.recoverWithLoss(DataLoss.newBuilder().setMinTimestamp(minTimestamp));
     cluster.publishLoss(ORACLE, lostLeader.node);
 
-    long tick = takeSnapshot();
-    assertThat(tick).isGreaterThan(minTimestamp);
-    assertThat(Timestamps.getResidue(tick)).isEqualTo(Timestamps.getResidue(minTimestamp));
+    long oracleTimestamp = takeSnapshot();
+    assertThat(oracleTimestamp).isGreaterThan(minTimestamp);
+    assertThat(Timestamps.getResidue(oracleTimestamp))
+        .isEqualTo(Timestamps.getResidue(minTimestamp));
   }
 
   @Test
   @DetectsMutation(
       name = "loss-oracle-wall-clock",
       rule = "A recovered oracle passes the wall clock.")
-  void oracleStartsAboveTicksThatOnlyLostNodesKnew() {
+  void oracleStartsAboveTimestampsThatOnlyLostNodesKnew() {
     oracle.detachFollowers();
     cluster.advanceMillis(10_000);
-    network.hold(isCall(MessageType.GET_TICK, ORACLE));
+    network.hold(isCall(MessageType.GET_TIMESTAMP, ORACLE));
     long lostCeiling = oracle.getLeader().getStatus().getHighestTimestamp();
     oracle.recoverWithLoss(DataLoss.newBuilder());
 

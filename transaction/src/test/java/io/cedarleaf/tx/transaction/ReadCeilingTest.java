@@ -90,18 +90,18 @@ class ReadCeilingTest extends Scenario {
   @DetectsMutation(
       name = "transaction-ceiling-lead",
       rule = "The oracle skips at most one second ahead of its clock.")
-  void repeatedFailoversKeepTicksWithinOneSecondOfClock() {
+  void repeatedFailoversKeepTimestampsWithinOneSecondOfClock() {
     replaceLeaders(30);
 
-    assertThat(getTickLeadMillis()).isBetween(800L, 1_000L);
+    assertThat(getTimestampLeadMillis()).isBetween(800L, 1_000L);
     cluster.advanceMillis(1_200);
-    assertThat(getTickLeadMillis()).isZero();
+    assertThat(getTimestampLeadMillis()).isZero();
   }
 
   @Test
   @DetectsMutation(
-      name = "transaction-ceiling-used-tick",
-      rule = "A new leader reports the tick from which its read ceiling was derived.")
+      name = "transaction-ceiling-used-timestamp",
+      rule = "A new leader reports the oracle timestamp from which its read ceiling was derived.")
   void oracleThatLostItsCeilingPassesReadCeiling() {
     raiseCeiling();
     cluster.stepWallClock(Duration.ofHours(-1));
@@ -127,7 +127,7 @@ class ReadCeilingTest extends Scenario {
     }
   }
 
-  private long getTickLeadMillis() {
+  private long getTimestampLeadMillis() {
     return (Timestamps.toEpochMicros(takeSnapshot()) - cluster.getEpochMicros()) / 1_000;
   }
 

@@ -12,7 +12,7 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TIMESTAMP;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,8 +23,8 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
-import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -138,7 +138,7 @@ class ReadTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "transaction-future-snapshot",
-      rule = "A read above the newest tick is refused.")
+      rule = "A read above the newest oracle timestamp is refused.")
   void futureSnapshotIsRefused() {
     long future = takeSnapshot() + Timestamps.toInterval(Duration.ofSeconds(1));
 
@@ -148,7 +148,7 @@ class ReadTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "transaction-read-confirmation-order",
-      rule = "The confirmation must follow the tick of the read.")
+      rule = "The confirmation must follow the oracle timestamp of the read.")
   @DetectsMutation(
       name = "transaction-read-confirmation",
       rule = "A read needs a confirmation of leadership.")
@@ -177,13 +177,14 @@ class ReadTest extends Scenario {
   @DetectsMutation(
       name = "transaction-new-leader-serving",
       rule = "A new shard leader refuses calls until it serves.")
-  void newLeaderServesNothingBeforeItsFirstTick() {
+  void newLeaderServesNothingBeforeItsFirstTimestamp() {
     holdResolutions(PARTICIPANT);
     commit(HOME, add(KEY, 1));
-    Filter tick = network.hold(isCall(GET_TICK, ORACLE).and(isFrom(participant.replicas.get(1))));
+    Filter oracleTimestamp =
+        network.hold(isCall(GET_TIMESTAMP, ORACLE).and(isFrom(participant.replicas.get(1))));
     participant.replaceLeader();
     PendingResponse read = startRead(KEY, OTHER_KEY);
-    tick.release();
+    oracleTimestamp.release();
 
     assertThat(read.awaitRecord().getCounter()).isEqualTo(1);
   }
@@ -227,7 +228,7 @@ class ReadTest extends Scenario {
   @DetectsMutation(
       name = "transaction-read-proposed-flip",
       rule = "A read waits for flips that are proposed but not applied.")
-  void readWaitsForProposedFlip() {
+  void readWaitsForProposedCommitRecord() {
     assertReadIsRepeatable(home, HOME_KEY);
   }
 

@@ -11,7 +11,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.memory.BufferPool;
-import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;

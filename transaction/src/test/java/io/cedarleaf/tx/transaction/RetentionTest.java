@@ -86,7 +86,7 @@ class RetentionTest extends Scenario {
   @DetectsMutation(
       name = "transaction-retention-at-apply",
       rule = "The outcome horizon is checked when a record is created, at apply.")
-  void flipAfterHorizonIsNotApplied() {
+  void commitRecordAfterHorizonIsNotApplied() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     PendingResponse write = startCommit(id, add(HOME_KEY, 1), add(KEY, 1));
     setRetention(60);

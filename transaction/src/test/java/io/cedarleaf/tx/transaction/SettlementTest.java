@@ -60,7 +60,7 @@ class SettlementTest extends Scenario {
   @DetectsMutation(
       name = "transaction-settle-proposed-flip",
       rule = "A settle answer waits for a proposed flip that names the intent.")
-  void answerWaitsForProposedFlip() {
+  void answerWaitsForProposedCommitRecord() {
     home.holdCommits();
     PendingResponse write = startCommit(id, add(KEY, 1));
     PendingResponse read = startRead(KEY);

@@ -12,7 +12,7 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.STAGE;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TIMESTAMP;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -264,9 +264,9 @@ class StagingTest extends Scenario {
 
   @Test
   void lifetimeStartsAtFirstStepAfterOracleOutage() {
-    Filter ticks = network.hold(isCall(GET_TICK, ORACLE));
+    Filter timestampClient = network.hold(isCall(GET_TIMESTAMP, ORACLE));
     cluster.advanceMillis(20_000);
-    ticks.remove();
+    timestampClient.remove();
     startStage(0, step, 10).awaitResponse();
     cluster.advanceMillis(9_900);
 

@@ -56,7 +56,7 @@ class StatusTest extends Scenario {
   @DetectsMutation(
       name = "transaction-one-final-record",
       rule = "The home leader proposes a final record only if there is none.")
-  void abortAfterProposedFlipReturnsCommitted() {
+  void abortAfterProposedCommitRecordReturnsCommitted() {
     home.holdCommits();
     PendingResponse write = startCommit(id, add(HOME_KEY, 1));
     PendingResponse abort = startAbort();

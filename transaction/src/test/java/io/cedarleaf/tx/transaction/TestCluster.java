@@ -21,8 +21,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Three shards and the oracle on one thread. Each replica has a node to itself, so no two share a
- * tick or a route, and clients use further nodes. Time passes only in {@link #advanceMillis}.
+ * Three shards and the oracle on one thread. Each replica has a node to itself, so no two share an
+ * oracle timestamp or a route, and clients use further nodes. Time passes only in {@link
+ * #advanceMillis}.
  */
 public final class TestCluster {
   static final int SHARD_COUNT = 3;
@@ -116,7 +117,7 @@ public final class TestCluster {
     }
     var options =
         new TransactionOptions(
-            Duration.ofMinutes(1), 1_024, 1 << 20, 1, /* maxDirectTickNodeCount= */ 0);
+            Duration.ofMinutes(1), 1_024, 1 << 20, 1, /* maxDirectTimestampNodeCount= */ 0);
     return Stream.generate(() -> addNode(relayMap.build(), options)).limit(count).toList();
   }
 

@@ -2,8 +2,8 @@ package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.memory.BufferPool;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
-import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayDeque;

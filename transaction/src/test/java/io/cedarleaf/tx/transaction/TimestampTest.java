@@ -9,7 +9,7 @@ import static io.cedarleaf.tx.api.Versions.ofTimestamp;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_UNAVAILABLE;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TIMESTAMP;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,8 +60,8 @@ class TimestampTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "transaction-oracle-ceiling",
-      rule = "The oracle issues no tick above the replicated ceiling.")
-  void oracleIssuesNoTickAboveReplicatedCeiling() {
+      rule = "The oracle issues no timestamp above the replicated ceiling.")
+  void oracleIssuesNoTimestampAboveReplicatedCeiling() {
     oracle.holdCommits();
     cluster.advanceMillis(5_000);
     PendingResponse read = startRead(OTHER_KEY);
@@ -73,7 +73,7 @@ class TimestampTest extends Scenario {
 
   @ParameterizedTest
   @CsvSource({"0, 999, 1001", "24, 1009, 1011", "-24, 899, 901"})
-  void ticksStayNearRateOfMonotonicClock(int stepHours, int minMillis, int maxMillis) {
+  void timestampsStayNearRateOfMonotonicClock(int stepHours, int minMillis, int maxMillis) {
     long first = takeSnapshot();
     cluster.stepWallClock(Duration.ofHours(stepHours));
     cluster.advanceMillis(1_000);
@@ -84,7 +84,7 @@ class TimestampTest extends Scenario {
 
   @ParameterizedTest
   @CsvSource({"0", "24"})
-  void oracleFailoversKeepTicksWithinMargin(int wallClockStepHours) {
+  void oracleFailoversKeepTimestampsWithinMargin(int wallClockStepHours) {
     cluster.stepWallClock(Duration.ofHours(wallClockStepHours));
     long first = takeSnapshot();
     for (int count = 0; count < 50; count++) {
@@ -100,9 +100,10 @@ class TimestampTest extends Scenario {
 
   @Test
   @DetectsMutation(
-      name = "transaction-tick-majority",
-      rule = "A tick is accepted only once a majority has answered with no higher term.")
-  void tickOfDeposedOracleIsNotAccepted() {
+      name = "transaction-timestamp-majority",
+      rule =
+          "An oracle timestamp is accepted only once a majority has answered with no higher term.")
+  void timestampOfDeposedOracleIsNotAccepted() {
     Filter partition = network.hold(isTo(oracle.deposeLeader()));
     commit(HOME, add(HOME_KEY, 1));
     partition.remove();
@@ -111,7 +112,7 @@ class TimestampTest extends Scenario {
   }
 
   @Test
-  void tickRequestFollowsMembershipChangeWithinOneTerm() {
+  void timestampRequestFollowsMembershipChangeWithinOneTerm() {
     TestReplica leader = oracle.getLeader();
     List<Integer> currentVoterIds = leader.voterIds;
     leader.voterIds = List.of(currentVoterIds.getFirst(), 1_000, 1_001);
@@ -124,9 +125,9 @@ class TimestampTest extends Scenario {
 
   @Test
   @DetectsMutation(
-      name = "transaction-tick-recovering",
-      rule = "Only the processes that the oracle's membership names confirm a tick.")
-  void recoveringReplicaDoesNotConfirmTick() {
+      name = "transaction-timestamp-recovering",
+      rule = "Only the processes that the oracle's membership names confirm a timestamp.")
+  void recoveringReplicaDoesNotConfirmTimestamp() {
     Filter partition = network.hold(isTo(oracle.deposeLeader()));
     commit(HOME, add(HOME_KEY, 1));
     partition.remove();
@@ -144,13 +145,13 @@ class TimestampTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "transaction-offset-overflow",
-      rule = "A commit whose offset overflows fetches another tick.")
-  void readSeesCommitsThatExhaustedOffsetsOfOneTick() {
+      rule = "A commit whose offset overflows fetches another oracle timestamp.")
+  void readSeesCommitsThatExhaustedOffsetsOfOneTimestamp() {
     // One gateway starts only 32 requests at once.
     List<TestNode> gateways =
         Stream.generate(() -> cluster.addGateway(TransactionOptions.DEFAULT)).limit(200).toList();
     List<PendingResponse> commits = new ArrayList<>();
-    for (int count = 0; count < Timestamps.TICK_SPACING + 1_000; count++) {
+    for (int count = 0; count < Timestamps.ORACLE_SPACING + 1_000; count++) {
       TestNode gateway = gateways.get(count % gateways.size());
       Request request = createCommit(createId(HOME), put(HOME_KEY, NEW, ANY)).build();
       commits.add(new PendingResponse(cluster, gateway, request));
@@ -158,7 +159,7 @@ class TimestampTest extends Scenario {
     long newest = commits.stream().mapToLong(PendingResponse::awaitCommit).max().orElseThrow();
 
     assertThat(read(HOME_KEY).getVersion()).isEqualTo(ofTimestamp(newest));
-    assertThat(cluster.getEventCount(Event.TICK_OFFSET_OVERFLOWED)).isPositive();
+    assertThat(cluster.getEventCount(Event.TIMESTAMP_OFFSET_OVERFLOWED)).isPositive();
   }
 
   @Test
@@ -180,7 +181,7 @@ class TimestampTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "transaction-new-leader-floor",
-      rule = "A new shard leader fetches a tick as its floor.")
+      rule = "A new shard leader fetches an oracle timestamp as its floor.")
   void delayedWriteCommitsAboveReadOfPreviousLeader() {
     assertDelayedWriteCommitsAbove(
         () -> {
@@ -194,7 +195,7 @@ class TimestampTest extends Scenario {
   @DetectsMutation(
       name = "transaction-read-floor",
       rule = "A read raises the floor to its timestamp.")
-  void flipCommitsAboveReadOfHomeKey() {
+  void commitRecordIsAboveReadOfHomeKey() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     PendingResponse write = startCommit(id, add(HOME_KEY, 1), add(KEY, 1));
     ReadResult before = startRead(HOME_KEY).awaitRead();
@@ -206,14 +207,14 @@ class TimestampTest extends Scenario {
 
   @Test
   void commitAbortsWhenOracleIsUnreachable() {
-    network.hold(isCall(GET_TICK, ORACLE));
+    network.hold(isCall(GET_TIMESTAMP, ORACLE));
 
     assertThat(startCommit(id, add(KEY, 1)).awaitAbort(ABORT_REASON_UNAVAILABLE).getMessage())
         .contains("oracle");
     assertDrained();
   }
 
-  /** The write takes its tick before action runs, and validates after that. */
+  /** The write takes its oracle timestamp before action runs, and validates after that. */
   private void assertDelayedWriteCommitsAbove(LongSupplier action) {
     Filter validation = network.hold(isCall(VALIDATE, PARTICIPANT));
     PendingResponse write = startCommit(id, put(KEY, NEW, ANY));

@@ -12,7 +12,7 @@ import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TIMESTAMP;
 
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
@@ -38,10 +38,11 @@ class UnissuedTimestampTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "condition-unissued-failure",
-      rule = "A failure waits for the tick if the request names a timestamp that may be unissued.")
-  void commitIsRefusedEvenIfValidationFinishesBeforeTick() {
+      rule =
+          "A failure waits for the oracle timestamp if the request names a timestamp that may be unissued.")
+  void commitIsRefusedEvenIfValidationFinishesBeforeTimestamp() {
     for (Step step : futureSteps) {
-      startCommitWithLateTick(step).awaitRefusal(INVALID_ARGUMENT);
+      startCommitWithLateTimestamp(step).awaitRefusal(INVALID_ARGUMENT);
     }
 
     startInspect().awaitOutcome(NOT_FOUND);
@@ -49,17 +50,17 @@ class UnissuedTimestampTest extends Scenario {
   }
 
   @Test
-  void versionAboveNewestTickOfHomeStillConflicts() {
+  void versionAboveNewestTimestampOfHomeStillConflicts() {
     long version = commit(PARTICIPANT, put(KEY, OLD, ANY));
     commit(PARTICIPANT, put(KEY, OLD, ANY));
 
-    startCommitWithLateTick(put(KEY, NEW, ofTimestamp(version))).awaitConflict();
+    startCommitWithLateTimestamp(put(KEY, NEW, ofTimestamp(version))).awaitConflict();
   }
 
   @Test
   @DetectsMutation(
       name = "condition-unissued-stage",
-      rule = "A step with a timestamp above the newest tick is not staged.")
+      rule = "A step with a timestamp above the newest oracle timestamp is not staged.")
   void stagingIsRefused() {
     Step counter = stage(0, add(OTHER_KEY, 1));
     for (Step step : futureSteps) {
@@ -93,10 +94,10 @@ class UnissuedTimestampTest extends Scenario {
     startInspect().awaitOutcome(OPEN);
   }
 
-  private PendingResponse startCommitWithLateTick(Step step) {
-    Filter ticks = network.hold(isCall(GET_TICK, ORACLE));
+  private PendingResponse startCommitWithLateTimestamp(Step step) {
+    Filter timestampClient = network.hold(isCall(GET_TIMESTAMP, ORACLE));
     PendingResponse write = startCommit(id, step);
-    ticks.release();
+    timestampClient.release();
     return write;
   }
 }

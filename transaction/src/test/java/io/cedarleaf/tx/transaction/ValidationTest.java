@@ -45,7 +45,7 @@ class ValidationTest extends Scenario {
   @DetectsMutation(
       name = "transaction-writer-proposed-flip",
       rule = "A validation waits for flips that are proposed but not applied.")
-  void writerWaitsForProposedFlip() {
+  void writerWaitsForProposedCommitRecord() {
     home.holdCommits();
     PendingResponse first = startCommit(HOME, put(HOME_KEY, OLD, ABSENT));
     PendingResponse second = startCommit(HOME, put(HOME_KEY, NEW, ABSENT));

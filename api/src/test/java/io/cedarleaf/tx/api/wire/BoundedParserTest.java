@@ -9,7 +9,6 @@ import com.google.protobuf.UnknownFieldSet;
 import com.sun.management.ThreadMXBean;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.KeyRecord;

@@ -6,7 +6,6 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
 import io.cedarleaf.tx.api.InvalidRequestException;
-import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.Request;
 import java.io.IOException;

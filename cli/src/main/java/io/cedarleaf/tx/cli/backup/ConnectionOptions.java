@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.cli.backup;
 
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.cli.backup;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.OutputOptions;
-import io.cedarleaf.tx.server.http.JsonRecords;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.OutputOptions;
+import io.cedarleaf.tx.server.json.JsonRecords;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

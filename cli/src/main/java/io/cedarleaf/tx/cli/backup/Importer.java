@@ -3,7 +3,7 @@ package io.cedarleaf.tx.cli.backup;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.util.concurrent.Futures;
-import io.cedarleaf.tx.server.http.JsonRecords;
+import io.cedarleaf.tx.server.json.JsonRecords;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.ExecutorService;

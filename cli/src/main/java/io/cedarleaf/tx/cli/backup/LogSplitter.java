@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.cli.backup;
 
 import com.google.common.collect.Lists;
-import io.cedarleaf.tx.api.MaintenanceValidator;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.wire.MaintenanceValidator;
 import java.util.List;
 
 /** Splits a log for a restore, since a node stores the key again for each entry. */

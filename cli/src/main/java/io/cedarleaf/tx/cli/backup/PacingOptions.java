@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.cli.backup;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import picocli.CommandLine.Option;
 
 /** The mixin for commands that read a whole cluster. */

@@ -54,14 +54,14 @@ final class PinnedSnapshot implements AutoCloseable {
   /** Takes a snapshot that includes every commit acknowledged before this call. */
   static PinnedSnapshot open(ClusterConnection connection, RateLimiter limiter)
       throws IOException, InterruptedException {
-    // A tick from before this wait for all shards could expire during it.
+    // An oracle timestamp from before this wait for all shards could expire during it.
     var _ = connection.describeShards();
-    long tick =
+    long oracleTimestamp =
         connection
             .executeMaintenance(0, MaintenanceRequest.newBuilder().setDescribe(true))
             .getMaintenanceState()
-            .getTick();
-    var snapshot = new PinnedSnapshot(connection, limiter, tick);
+            .getOracleTimestamp();
+    var snapshot = new PinnedSnapshot(connection, limiter, oracleTimestamp);
     try {
       connection.broadcast(snapshot.createPin(PIN_LIFETIME_SECONDS));
     } catch (IOException | InterruptedException | RuntimeException exception) {

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.cli.backup;
 
-import io.cedarleaf.tx.api.MaintenanceValidator;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -8,8 +7,9 @@ import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.api.wire.MaintenanceValidator;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -61,7 +61,7 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       var finish =
           RestoreFinish.newBuilder()
-              .setHorizon(connection.describeShards().getFirst().getTick())
+              .setHorizon(connection.describeShards().getFirst().getOracleTimestamp())
               .setOutcomeHorizonMillis(manifest.outcomeHorizonMillis())
               .setRetentionSeconds(manifest.retentionSeconds());
       connection

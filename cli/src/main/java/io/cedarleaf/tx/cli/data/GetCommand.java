@@ -11,7 +11,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.server.http.SnapshotGuard;
+import io.cedarleaf.tx.server.json.SnapshotGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

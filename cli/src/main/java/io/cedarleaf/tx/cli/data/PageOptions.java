@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.cli.data;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.server.http.JsonRequests;
+import io.cedarleaf.tx.server.json.JsonRequests;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.cli.data;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.server.http.SnapshotGuard;
+import io.cedarleaf.tx.server.json.SnapshotGuard;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.cli.data;
 
 import static io.cedarleaf.tx.api.Versions.formatVersion;
-import static io.cedarleaf.tx.cli.data.TerminalText.escapeText;
-import static io.cedarleaf.tx.cli.data.TerminalText.quoteText;
+import static io.cedarleaf.tx.cli.common.TerminalText.escapeText;
+import static io.cedarleaf.tx.cli.common.TerminalText.quoteText;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.EntryPositions;
@@ -19,7 +19,7 @@ import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.server.http.JsonResponses;
+import io.cedarleaf.tx.server.json.JsonResponses;
 import java.util.Base64;
 import java.util.Locale;
 

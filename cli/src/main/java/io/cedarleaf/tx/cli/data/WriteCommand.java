@@ -13,7 +13,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.server.http.SnapshotGuard;
+import io.cedarleaf.tx.server.json.SnapshotGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

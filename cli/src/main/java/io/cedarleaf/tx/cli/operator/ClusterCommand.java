@@ -2,10 +2,10 @@ package io.cedarleaf.tx.cli.operator;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster.Settings;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -12,7 +12,7 @@ import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

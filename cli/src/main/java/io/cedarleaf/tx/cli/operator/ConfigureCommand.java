@@ -2,9 +2,9 @@ package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.EndpointOptions;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;

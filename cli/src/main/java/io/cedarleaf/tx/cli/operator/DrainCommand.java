@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -3,13 +3,13 @@ package io.cedarleaf.tx.cli.operator;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.security.SecurityStore;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Credentials;
-import io.cedarleaf.tx.server.cluster.DataDirectory;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
-import io.cedarleaf.tx.storage.StrictFiles;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
+import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.storage.file.StrictFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

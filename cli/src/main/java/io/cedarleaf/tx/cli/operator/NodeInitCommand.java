@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.cli.operator;
 
-import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
 import java.time.Duration;

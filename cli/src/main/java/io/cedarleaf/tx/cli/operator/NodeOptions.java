@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.LocalPaths;
-import io.cedarleaf.tx.server.WarmUp;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.LocalPaths;
+import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.warmup.WarmUp;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

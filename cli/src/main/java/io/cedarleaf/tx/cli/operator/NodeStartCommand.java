@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.server.Node;
-import io.cedarleaf.tx.server.cluster.DecommissionedException;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
-import io.cedarleaf.tx.server.loop.SupersededException;
+import io.cedarleaf.tx.server.bootstrap.DecommissionedException;
+import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.loop.context.SupersededException;
 import io.cedarleaf.tx.storage.os.ProcessExit;
 import java.io.IOException;
 import java.nio.file.Path;

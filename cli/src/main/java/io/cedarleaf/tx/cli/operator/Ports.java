@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.cli.operator;
 
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.cli.operator;
 
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

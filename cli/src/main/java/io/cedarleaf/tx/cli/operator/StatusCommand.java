@@ -2,10 +2,10 @@ package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeStatus;
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.EndpointOptions;
-import io.cedarleaf.tx.cli.OutputOptions;
-import io.cedarleaf.tx.cli.data.TerminalText;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
+import io.cedarleaf.tx.cli.common.TerminalText;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
 import java.io.PrintWriter;

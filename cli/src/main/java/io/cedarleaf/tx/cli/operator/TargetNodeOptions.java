@@ -2,7 +2,7 @@ package io.cedarleaf.tx.cli.operator;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
 import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

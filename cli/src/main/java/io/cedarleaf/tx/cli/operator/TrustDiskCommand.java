@@ -2,10 +2,10 @@ package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.ConfirmationOptions;
-import io.cedarleaf.tx.cli.EndpointOptions;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.ConfirmationOptions;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
-import io.cedarleaf.tx.server.WarmUp;
+import io.cedarleaf.tx.server.warmup.WarmUp;
 
 /** Drops the log lines of the warm-up's private nodes. Needs a synchronous appender. */
 public final class WarmUpLogFilter extends Filter<ILoggingEvent> {

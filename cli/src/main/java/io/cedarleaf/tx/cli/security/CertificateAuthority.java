@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.cli.security;
 
 import com.google.common.net.InetAddresses;
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;

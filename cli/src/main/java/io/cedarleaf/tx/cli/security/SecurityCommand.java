@@ -3,10 +3,10 @@ package io.cedarleaf.tx.cli.security;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.cli.security.SecurityStore.NodeHosts;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
-import io.cedarleaf.tx.server.security.Right;
+import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.security.Permission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -140,7 +140,7 @@ public final class SecurityCommand {
         required = true,
         description =
             "monitor (only /metrics), read, write or admin. Each includes those before it.")
-    private Right right;
+    private Permission right;
 
     @Override
     void execute(SecurityStore store) throws IOException {
@@ -172,7 +172,9 @@ public final class SecurityCommand {
     @Override
     void execute(SecurityStore store) throws IOException {
       List<Token> tokens =
-          store.readTokens().stream().map(e -> new Token(e.name(), e.right().toString())).toList();
+          store.readTokens().stream()
+              .map(e -> new Token(e.name(), e.permission().toString()))
+              .toList();
       output.printResult(
           Map.of("tokens", tokens),
           tokens.stream().map(t -> "%-5s  %s".formatted(t.right, t.name)).collect(joining("\n")));

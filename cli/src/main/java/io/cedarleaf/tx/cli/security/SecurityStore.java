@@ -10,11 +10,11 @@ import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.client.Credentials;
-import io.cedarleaf.tx.server.security.Right;
+import io.cedarleaf.tx.server.security.Permission;
 import io.cedarleaf.tx.server.security.TokenEntry;
-import io.cedarleaf.tx.storage.StrictFiles;
+import io.cedarleaf.tx.storage.file.StrictFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -87,7 +87,7 @@ public final class SecurityStore {
           }
           var authority = CertificateAuthority.generate();
           writeFile(directory.resolve(AUTHORITY_FILE), authority.formatCertificate());
-          writeTokens(List.of(createToken(ADMIN_TOKEN_NAME, Right.ADMIN)));
+          writeTokens(List.of(createToken(ADMIN_TOKEN_NAME, Permission.ADMIN)));
           // Last, so that an interrupted run can be repeated.
           writeFile(directory.resolve(AUTHORITY_KEY_FILE), authority.formatWithKey());
         });
@@ -117,7 +117,7 @@ public final class SecurityStore {
   }
 
   /** Writes a client's directory, and adds the token's hash to the directory of every node. */
-  public void addToken(String name, Right right) throws IOException {
+  public void addToken(String name, Permission right) throws IOException {
     checkExists();
     applyLocked(
         () -> {
@@ -146,7 +146,7 @@ public final class SecurityStore {
         });
   }
 
-  private TokenEntry createToken(String name, Right right) throws IOException {
+  private TokenEntry createToken(String name, Permission right) throws IOException {
     byte[] secret = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(secret);
     String token = "cedartx_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);

@@ -18,7 +18,7 @@ import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.IdExpiredException;
-import io.cedarleaf.tx.server.http.JsonRecords;
+import io.cedarleaf.tx.server.json.JsonRecords;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -3,12 +3,12 @@ package io.cedarleaf.tx.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.wire.RequestValidator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

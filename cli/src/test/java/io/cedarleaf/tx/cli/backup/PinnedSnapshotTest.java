@@ -13,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PinnedSnapshotTest {
-  private static final long TICK_AFTER_OUTAGE = 2;
+  private static final long TIMESTAMP_AFTER_OUTAGE = 2;
 
-  private long tick = 1;
+  private long oracleTimestamp = 1;
   private boolean hasFirstShardAnswered;
 
   @Test
@@ -27,7 +27,7 @@ class PinnedSnapshotTest {
 
     try (var connection = new ClusterConnection(options, Duration.ofMinutes(1), 1);
         var snapshot = PinnedSnapshot.open(connection, RateLimiter.create(1))) {
-      assertThat(snapshot.getTimestamp()).isEqualTo(TICK_AFTER_OUTAGE);
+      assertThat(snapshot.getTimestamp()).isEqualTo(TIMESTAMP_AFTER_OUTAGE);
     }
   }
 
@@ -39,10 +39,10 @@ class PinnedSnapshotTest {
       response.getClusterMapBuilder().addShardsBuilder();
     } else if (request.getMaintenance().getShard() == 0) {
       hasFirstShardAnswered = true;
-      response.getMaintenanceStateBuilder().setTick(tick);
+      response.getMaintenanceStateBuilder().setOracleTimestamp(oracleTimestamp);
     } else if (hasFirstShardAnswered) {
-      tick = TICK_AFTER_OUTAGE;
-      response.getMaintenanceStateBuilder().setTick(tick);
+      oracleTimestamp = TIMESTAMP_AFTER_OUTAGE;
+      response.getMaintenanceStateBuilder().setOracleTimestamp(oracleTimestamp);
     } else {
       response.getRefusalBuilder().setCode(RefusalCode.UNAVAILABLE);
     }

@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.cli.damage;
 
 import io.cedarleaf.tx.server.Node;
-import io.cedarleaf.tx.server.cluster.DataDirectory;
-import io.cedarleaf.tx.server.cluster.NodeConfig;
-import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
+import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;

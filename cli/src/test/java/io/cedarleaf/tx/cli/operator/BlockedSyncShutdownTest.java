@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.server.Node;
-import io.cedarleaf.tx.server.cluster.DataDirectory;
-import io.cedarleaf.tx.storage.BackgroundTasks;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;

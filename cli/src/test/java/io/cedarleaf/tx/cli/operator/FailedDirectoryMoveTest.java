@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.server.Node;
-import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

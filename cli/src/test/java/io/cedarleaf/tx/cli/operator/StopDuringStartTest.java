@@ -2,7 +2,7 @@ package io.cedarleaf.tx.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.cli.JavaCommands;
+import io.cedarleaf.tx.cli.common.JavaCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

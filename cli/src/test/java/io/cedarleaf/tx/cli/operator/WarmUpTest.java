@@ -9,7 +9,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.Node;
-import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.cedarleaf.tx.harness.faults;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.Profile;

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.harness.faults;
 
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;

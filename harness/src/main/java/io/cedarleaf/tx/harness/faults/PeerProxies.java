@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.server.frame.FrameCopy;
+import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.FrameChecksums;
-import io.cedarleaf.tx.server.transport.FrameCopy;
-import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.harness.faults;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
 import com.google.common.base.Joiner;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.cedarleaf.tx.harness.faults;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import java.io.IOException;
 import java.util.List;

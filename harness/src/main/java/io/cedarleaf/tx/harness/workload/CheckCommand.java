@@ -2,9 +2,9 @@ package io.cedarleaf.tx.harness.workload;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.EndpointOptions;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.History;
 import io.cedarleaf.tx.workload.history.HistoryChecker;

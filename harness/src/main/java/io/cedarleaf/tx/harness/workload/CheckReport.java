@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.harness.workload;
 
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.CheckResult.Violation;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.harness.workload;
 
-import io.cedarleaf.tx.cli.DurationConverter;
+import io.cedarleaf.tx.cli.common.DurationConverter;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

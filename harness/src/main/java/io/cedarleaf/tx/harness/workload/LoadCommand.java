@@ -2,8 +2,8 @@ package io.cedarleaf.tx.harness.workload;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import io.cedarleaf.tx.cli.EndpointOptions;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.workload.AccountLoader;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.WorkloadOptions;

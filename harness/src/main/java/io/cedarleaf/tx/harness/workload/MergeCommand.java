@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.harness.workload;
 
-import io.cedarleaf.tx.cli.EndpointOptions;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;

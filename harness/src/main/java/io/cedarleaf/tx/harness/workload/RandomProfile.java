@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.harness.workload;
 
-import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.HistoryChecker;

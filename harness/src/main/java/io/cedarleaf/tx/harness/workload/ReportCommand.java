@@ -2,9 +2,9 @@ package io.cedarleaf.tx.harness.workload;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.workload.MergedTimeline;
 import io.cedarleaf.tx.workload.TimelineReport;
 import java.io.IOException;

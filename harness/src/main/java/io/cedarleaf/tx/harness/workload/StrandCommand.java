@@ -1,11 +1,11 @@
 package io.cedarleaf.tx.harness.workload;
 
 import io.cedarleaf.tx.api.ShardMap;
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.EndpointOptions;
-import io.cedarleaf.tx.cli.JavaCommands;
-import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.JavaCommands;
+import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.SettlementObserver;
 import io.cedarleaf.tx.workload.StrandedTransactions;

@@ -7,6 +7,8 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.server.json.HttpResponses;
+import io.cedarleaf.tx.server.json.JsonReader;
 import java.util.function.Supplier;
 
 /**

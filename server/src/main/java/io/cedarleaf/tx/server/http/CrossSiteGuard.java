@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.http;
 
-import static io.cedarleaf.tx.server.http.JsonReader.abbreviateText;
+import static io.cedarleaf.tx.server.json.JsonReader.abbreviateText;
 
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
@@ -14,6 +14,7 @@ import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.cedarleaf.tx.server.json.HttpResponses;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

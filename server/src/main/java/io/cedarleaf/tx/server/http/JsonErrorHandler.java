@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.http;
 
-import static io.cedarleaf.tx.server.http.HttpResponses.createError;
+import static io.cedarleaf.tx.server.json.HttpResponses.createError;
 
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpResponse;
@@ -9,6 +9,7 @@ import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.cedarleaf.tx.server.json.HttpResponses;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.Headers;
-import io.cedarleaf.tx.server.CallMemory;
+import io.cedarleaf.tx.server.request.CallMemory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -2,16 +2,21 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
+import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
+import io.cedarleaf.tx.server.loop.messaging.LocalFrames;
 import io.cedarleaf.tx.server.membership.MembershipEnvironment;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
-import io.cedarleaf.tx.server.transport.RecordKind;
 import java.util.random.RandomGenerator;
 
 /** Gives the membership classes the network and disk of one loop. */
 record LoopMembershipEnvironment(
     LoopContext context,
     LoopEnvironment environment,
-    Outbox outbox,
+    FrameBatcher frameBatcher,
     LocalFrames localFrames,
     ReplicaMarks marks)
     implements MembershipEnvironment {
@@ -34,7 +39,7 @@ record LoopMembershipEnvironment(
           localFrames.reserveRecord(RecordKind.MEMBERSHIP, group, message.getSerializedSize()),
           0);
     } else {
-      outbox.sendMessage(nodeId, RecordKind.MEMBERSHIP, group, message);
+      frameBatcher.sendMessage(nodeId, RecordKind.MEMBERSHIP, group, message);
     }
   }
 

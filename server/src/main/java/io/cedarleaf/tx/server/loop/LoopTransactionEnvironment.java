@@ -1,8 +1,16 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.memory.BufferPool;
-import io.cedarleaf.tx.server.transport.RecordKind;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.context.LoopEvent;
+import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
+import io.cedarleaf.tx.server.loop.messaging.LoadGauge;
+import io.cedarleaf.tx.server.loop.messaging.LocalFrames;
+import io.cedarleaf.tx.server.loop.placement.HealthMonitor;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import org.agrona.MutableDirectBuffer;
@@ -12,7 +20,7 @@ final class LoopTransactionEnvironment implements Environment {
   private final LoopIdentity identity;
   private final LoopContext context;
   private final LoopEnvironment environment;
-  private final Outbox outbox;
+  private final FrameBatcher frameBatcher;
   private final LoadGauge load;
   private final HealthMonitor health;
   private final LocalFrames localFrames;
@@ -20,13 +28,13 @@ final class LoopTransactionEnvironment implements Environment {
   LoopTransactionEnvironment(
       LoopContext context,
       LoopEnvironment environment,
-      Outbox outbox,
+      FrameBatcher frameBatcher,
       LocalFrames localFrames,
       LoadGauge load,
       HealthMonitor health) {
     this.context = context;
     this.environment = environment;
-    this.outbox = outbox;
+    this.frameBatcher = frameBatcher;
     this.load = load;
     this.health = health;
     identity = context.getIdentity();
@@ -85,7 +93,7 @@ final class LoopTransactionEnvironment implements Environment {
 
   @Override
   public int getBatchDelayMicros() {
-    return outbox.getIntervalMicros();
+    return frameBatcher.getIntervalMicros();
   }
 
   @Override
@@ -99,11 +107,12 @@ final class LoopTransactionEnvironment implements Environment {
     if (nodeId == identity.nodeId()) {
       return localFrames.reserveRecord(RecordKind.TRANSACTION, loopSelector, length);
     }
-    Outbox.Urgency urgency = Outbox.Urgency.NORMAL;
+    FrameBatcher.Urgency urgency = FrameBatcher.Urgency.NORMAL;
     if (isLazy && load.isBusy()) {
       context.countEvent(LoopEvent.MESSAGE_DEFERRED);
-      urgency = Outbox.Urgency.LAZY;
+      urgency = FrameBatcher.Urgency.LAZY;
     }
-    return outbox.reserveRecord(nodeId, RecordKind.TRANSACTION, loopSelector, length, urgency);
+    return frameBatcher.reserveRecord(
+        nodeId, RecordKind.TRANSACTION, loopSelector, length, urgency);
   }
 }

@@ -1,8 +1,16 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.context.RecordHandlers;
+import io.cedarleaf.tx.server.loop.context.TickTimer;
+import io.cedarleaf.tx.server.loop.disk.DiskSpaceMonitor;
+import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.placement.HealthMonitor;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
-import io.cedarleaf.tx.server.transport.RecordKind;
 
 /** Passes ticks, received records and the state of the disk to the map agent. */
 record MembershipComponent(

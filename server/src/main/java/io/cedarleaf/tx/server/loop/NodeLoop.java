@@ -10,14 +10,44 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.RecordHandlers;
+import io.cedarleaf.tx.server.loop.context.TickTimer;
+import io.cedarleaf.tx.server.loop.disk.IdleDiskProbe;
+import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.lifecycle.ReplicaSet;
+import io.cedarleaf.tx.server.loop.maintenance.LogCompactor;
+import io.cedarleaf.tx.server.loop.maintenance.ReplicaComparator;
+import io.cedarleaf.tx.server.loop.maintenance.ScrubComponent;
+import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
+import io.cedarleaf.tx.server.loop.messaging.FrameBudget;
+import io.cedarleaf.tx.server.loop.messaging.FrameRouter;
+import io.cedarleaf.tx.server.loop.messaging.LinkMonitor;
+import io.cedarleaf.tx.server.loop.messaging.LoadGauge;
+import io.cedarleaf.tx.server.loop.messaging.LocalFrames;
+import io.cedarleaf.tx.server.loop.messaging.ReplicationPacer;
+import io.cedarleaf.tx.server.loop.placement.HealthMonitor;
+import io.cedarleaf.tx.server.loop.placement.LeaderAnnouncer;
+import io.cedarleaf.tx.server.loop.placement.LeaderBalancer;
+import io.cedarleaf.tx.server.loop.placement.MoveExecutor;
+import io.cedarleaf.tx.server.loop.replica.CatchUpIntentLimit;
+import io.cedarleaf.tx.server.loop.replica.RaftComponent;
+import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.server.loop.replica.ReplicaScheduler;
+import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
+import io.cedarleaf.tx.server.loop.snapshot.SnapshotSender;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.membership.MetadataStateMachine;
-import io.cedarleaf.tx.storage.ReplicaStore;
+import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.scrub.FileScrubber;
-import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.LogEnd;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
@@ -48,7 +78,7 @@ public final class NodeLoop implements AutoCloseable {
   private final LoopIdentity identity;
   private final LoopContext context;
   private final LoopDisk disk;
-  private final Outbox outbox;
+  private final FrameBatcher frameBatcher;
   private final LinkMonitor linkMonitor;
   private final ReplicaScheduler scheduler;
   private final LocalFrames localFrames;
@@ -62,7 +92,7 @@ public final class NodeLoop implements AutoCloseable {
   private final ReplicaSet replicaSet;
   private final FrameRouter router;
   private final RequestInbox inbox;
-  private final IntentLimit intentLimit;
+  private final CatchUpIntentLimit intentLimit;
   private final MembershipComponent membership;
   private final List<LoopComponent> components;
   private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
@@ -88,54 +118,57 @@ public final class NodeLoop implements AutoCloseable {
         new LoopDisk(context, logDirectory, store, markDirectory, new IdleDiskProbe(environment));
     inbox = new RequestInbox(this, context);
     var frameBudget = new FrameBudget(context);
-    outbox = new Outbox(context, environment, frameBudget);
+    frameBatcher = new FrameBatcher(context, environment, frameBudget);
     var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
-    linkMonitor = new LinkMonitor(context, outbox, frameBudget, localFrames, this::handleNodeDown);
-    health = new HealthMonitor(context, environment, disk, outbox, replicasByGroup.values());
+    linkMonitor =
+        new LinkMonitor(context, frameBatcher, frameBudget, localFrames, this::handleNodeDown);
+    health = new HealthMonitor(context, environment, disk, frameBatcher, replicasByGroup.values());
     var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
     var transactionEnvironment =
-        new LoopTransactionEnvironment(context, environment, outbox, localFrames, load, health);
+        new LoopTransactionEnvironment(
+            context, environment, frameBatcher, localFrames, load, health);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
     var announcer =
         new LeaderAnnouncer(
             context,
-            outbox,
+            frameBatcher,
             localFrames,
             replicasByGroup.values(),
             leader ->
                 transactions.updateLeader(leader.getShard(), leader.getNodeId(), leader.getTerm()));
-    snapshotSender = new SnapshotSender(context, outbox);
-    snapshotReceiver = new SnapshotReceiver(context, disk, outbox, replicasByGroup);
+    snapshotSender = new SnapshotSender(context, frameBatcher);
+    snapshotReceiver = new SnapshotReceiver(context, disk, frameBatcher, replicasByGroup);
     var compactor = new LogCompactor(context, disk, replicasByGroup.values());
-    var comparator = new ReplicaComparator(context, outbox, replicasByGroup);
+    var comparator = new ReplicaComparator(context, frameBatcher, replicasByGroup);
     scrubber = new ScrubComponent(context, environment, disk);
     balancer =
         new LeaderBalancer(
             context,
             disk,
             health,
-            outbox,
+            frameBatcher,
             snapshotSender,
             transactions::pollCallCount,
             replicasByGroup.values());
     var membershipEnvironment =
-        new LoopMembershipEnvironment(context, environment, outbox, localFrames, disk.getMarks());
+        new LoopMembershipEnvironment(
+            context, environment, frameBatcher, localFrames, disk.getMarks());
     mapAgent = new MapAgent(membershipEnvironment, map);
     var moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
-    intentLimit = new IntentLimit(options.raft());
+    intentLimit = new CatchUpIntentLimit(options.raft());
     replicaSet =
         new ReplicaSet(context, disk, snapshotReceiver, new ReplicaHost(), replicasByGroup);
     membership = new MembershipComponent(context, environment, disk, health, mapAgent);
     components =
         List.of(
             inbox,
-            outbox,
+            frameBatcher,
             localFrames,
             scrubber,
             new RaftComponent(context.getTimer(), replicasByGroup, transactions),
-            new TransactionComponent(context, outbox, transactions),
+            new TransactionComponent(context, frameBatcher, transactions),
             frameBudget,
             linkMonitor,
             announcer,
@@ -151,7 +184,7 @@ public final class NodeLoop implements AutoCloseable {
             membership);
     var handlers = new RecordHandlers();
     components.forEach(component -> component.registerHandlers(handlers));
-    router = new FrameRouter(context, environment, outbox, handlers);
+    router = new FrameRouter(context, environment, frameBatcher, handlers);
   }
 
   /** Loads the checkpoints and starts the timers. Until that is done, input is refused. */
@@ -365,7 +398,7 @@ public final class NodeLoop implements AutoCloseable {
       scheduler.flushReplicas();
       context.getEntryMemory().startFetches();
       disk.syncLog();
-      outbox.flush();
+      frameBatcher.flush();
       localFrames.sendSiblingFrames(identity.nodeId());
     }
     context.finishTurn();
@@ -418,12 +451,12 @@ public final class NodeLoop implements AutoCloseable {
     }
 
     @Override
-    public Outbox getOutbox() {
-      return outbox;
+    public FrameBatcher getFrameBatcher() {
+      return frameBatcher;
     }
 
     @Override
-    public IntentLimit getIntentLimit() {
+    public CatchUpIntentLimit getIntentLimit() {
       return intentLimit;
     }
 

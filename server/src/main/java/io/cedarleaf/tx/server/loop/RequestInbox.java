@@ -2,6 +2,8 @@ package io.cedarleaf.tx.server.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
 import java.util.ArrayDeque;
 
 /**

@@ -1,14 +1,20 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.server.transport.FrameReader;
-import io.cedarleaf.tx.server.transport.RecordKind;
+import io.cedarleaf.tx.server.frame.FrameReader;
+import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.RecordHandler;
+import io.cedarleaf.tx.server.loop.context.RecordHandlers;
+import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.rpc.MessageStructure;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /** Passes ticks and received records to the transaction protocol. */
-record TransactionComponent(LoopContext context, Outbox outbox, TransactionService transactions)
+record TransactionComponent(
+    LoopContext context, FrameBatcher frameBatcher, TransactionService transactions)
     implements LoopComponent, RecordHandler {
   @Override
   public void registerHandlers(RecordHandlers handlers) {
@@ -23,7 +29,7 @@ record TransactionComponent(LoopContext context, Outbox outbox, TransactionServi
   @Override
   public void handleRecord(FrameReader record) {
     DirectBuffer body = record.getBody();
-    outbox.observeMessage(record);
+    frameBatcher.observeMessage(record);
     transactions.receive(record.getOriginNodeId(), body, 0, body.capacity());
   }
 

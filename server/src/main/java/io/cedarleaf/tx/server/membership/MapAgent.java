@@ -7,7 +7,7 @@ import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
-import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.Memberships;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import io.cedarleaf.tx.server.proto.CommandResult;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
@@ -55,7 +55,7 @@ public final class MapAgent {
   /** The version of the first leader that was confirmed after this start. */
   private long requiredVersion = Long.MAX_VALUE;
 
-  private int leaderId = RaftReplica.NO_NODE;
+  private int leaderId = Memberships.NO_NODE;
   private long leaderContactTick;
   private long nextHeartbeatTick;
   private long nowTick;
@@ -141,9 +141,9 @@ public final class MapAgent {
   }
 
   public void tick() {
-    if (leaderId != RaftReplica.NO_NODE
+    if (leaderId != Memberships.NO_NODE
         && nowTick - leaderContactTick > 2L * getHeartbeatIntervalTicks()) {
-      leaderId = RaftReplica.NO_NODE;
+      leaderId = Memberships.NO_NODE;
     }
     if (nowTick >= nextHeartbeatTick) {
       nextHeartbeatTick = nowTick + getHeartbeatIntervalTicks();
@@ -155,7 +155,7 @@ public final class MapAgent {
     nowTick++;
     if (controller != null) {
       controller.tick();
-    } else if (leaderId == RaftReplica.NO_NODE
+    } else if (leaderId == Memberships.NO_NODE
         && nowTick % WHOLE_MAP_INTERVAL_TICKS == 0
         && getMetadataNodeIds().contains(environment.getNodeId())) {
       // A replica with an old disk may know the address of no other replica.
@@ -239,7 +239,7 @@ public final class MapAgent {
   private void followLeader(int nodeId) {
     leaderContactTick = nowTick;
     if (leaderId != nodeId) {
-      boolean searching = leaderId == RaftReplica.NO_NODE;
+      boolean searching = leaderId == Memberships.NO_NODE;
       leaderId = nodeId;
       // Answering each of two leaders at once would never end.
       if (searching) {
@@ -250,7 +250,7 @@ public final class MapAgent {
 
   private void sendHeartbeats() {
     listLeaderCandidates().forEach(this::sendHeartbeat);
-    if (leaderId == RaftReplica.NO_NODE) {
+    if (leaderId == Memberships.NO_NODE) {
       NodeDescriptor peer = map.getNodes(environment.getRandom().nextInt(map.getNodesCount()));
       if (peer.getState() != MemberState.DECOMMISSIONED) {
         sendHeartbeat(peer.getNodeId());
@@ -303,7 +303,7 @@ public final class MapAgent {
   }
 
   private List<Integer> listLeaderCandidates() {
-    return leaderId == RaftReplica.NO_NODE ? getMetadataNodeIds() : List.of(leaderId);
+    return leaderId == Memberships.NO_NODE ? getMetadataNodeIds() : List.of(leaderId);
   }
 
   private List<Integer> getMetadataNodeIds() {

@@ -10,7 +10,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.server.proto.MetadataEntry;
-import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;

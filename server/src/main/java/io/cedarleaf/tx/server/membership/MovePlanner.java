@@ -8,7 +8,6 @@ import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.Move;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
-import io.cedarleaf.tx.server.cluster.Placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

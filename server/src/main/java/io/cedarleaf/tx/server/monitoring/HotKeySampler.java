@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ticker;
 import io.cedarleaf.tx.api.InvalidRequestException;
-import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.wire.MessageView;
+import io.cedarleaf.tx.api.wire.RequestValidator;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.api.wire.ViewList;

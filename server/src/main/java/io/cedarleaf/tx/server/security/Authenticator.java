@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.security;
 
-import static io.cedarleaf.tx.server.http.HttpResponses.refuseCall;
+import static io.cedarleaf.tx.server.json.HttpResponses.refuseCall;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.hash.HashCode;
@@ -70,8 +70,8 @@ final class Authenticator implements DecoratingHttpServiceFunction {
     if (grant == null) {
       return refuseCall(request, RefusalCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
-    Right required = getRequiredRight(route);
-    if (!grant.hasRight(required)) {
+    Permission required = getRequiredPermission(route);
+    if (!grant.hasPermission(required)) {
       return refuseCall(request, RefusalCode.PERMISSION_DENIED, grant.describeDenial(required));
     }
     grant.attachCall(context);
@@ -79,11 +79,11 @@ final class Authenticator implements DecoratingHttpServiceFunction {
   }
 
   /** /status.json needs READ, since it names the hottest keys. */
-  private static Right getRequiredRight(String route) {
+  private static Permission getRequiredPermission(String route) {
     if (route.equals("/metrics")) {
-      return Right.MONITOR;
+      return Permission.MONITOR;
     }
-    return READ_ROUTES.contains(route) ? Right.READ : Right.ADMIN;
+    return READ_ROUTES.contains(route) ? Permission.READ : Permission.ADMIN;
   }
 
   /** Compares hash with every entry, each in constant time. */

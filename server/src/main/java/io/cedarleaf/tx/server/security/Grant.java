@@ -25,20 +25,20 @@ public final class Grant {
   }
 
   public boolean permitsRequest(Request.BodyCase requestType) {
-    return hasRight(Right.getRequiredRight(requestType));
+    return hasPermission(Permission.getRequiredPermission(requestType));
   }
 
   public String describeDenial(Request.BodyCase requestType) {
-    return describeDenial(Right.getRequiredRight(requestType));
+    return describeDenial(Permission.getRequiredPermission(requestType));
   }
 
-  String describeDenial(Right required) {
+  String describeDenial(Permission required) {
     return "the token \"%s\" has the right %s, but the request needs %s"
-        .formatted(entry.name(), entry.right(), required);
+        .formatted(entry.name(), entry.permission(), required);
   }
 
-  boolean hasRight(Right required) {
-    return entry.right().includes(required);
+  boolean hasPermission(Permission required) {
+    return entry.permission().includes(required);
   }
 
   TokenEntry getEntry() {

@@ -10,7 +10,7 @@ import com.google.common.net.HostAndPort;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServerTlsConfig;
-import io.cedarleaf.tx.server.cluster.ConfigurationException;
+import io.cedarleaf.tx.server.config.ConfigurationException;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;

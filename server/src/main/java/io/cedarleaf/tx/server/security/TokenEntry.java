@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  *
  * @param hash SHA-256 of the token
  */
-public record TokenEntry(String name, Right right, HashCode hash) {
+public record TokenEntry(String name, Permission permission, HashCode hash) {
   private static final String HEADER = "cedartx-tokens 1";
   private static final int MAX_ENTRY_COUNT = 1_000;
   private static final Pattern LINE =
@@ -43,8 +43,8 @@ public record TokenEntry(String name, Right right, HashCode hash) {
       Matcher line = LINE.matcher(lines.get(index));
       checkArgument(
           line.matches(), "line %s of the tokens file is not NAME RIGHT SHA256", index + 1);
-      Right right = Right.valueOf(line.group(2).toUpperCase(Locale.ROOT));
-      entries.add(new TokenEntry(line.group(1), right, HashCode.fromString(line.group(3))));
+      Permission permission = Permission.valueOf(line.group(2).toUpperCase(Locale.ROOT));
+      entries.add(new TokenEntry(line.group(1), permission, HashCode.fromString(line.group(3))));
     }
     return entries;
   }
@@ -52,7 +52,7 @@ public record TokenEntry(String name, Right right, HashCode hash) {
   public static String formatFile(List<TokenEntry> entries) {
     checkCount(entries.size());
     return entries.stream()
-        .map(entry -> "%s %s %s\n".formatted(entry.name, entry.right, entry.hash))
+        .map(entry -> "%s %s %s\n".formatted(entry.name, entry.permission, entry.hash))
         .collect(joining("", HEADER + "\n", ""));
   }
 

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cedarleaf.tx.server.frame.FrameLayout;
 import io.cedarleaf.tx.server.proto.AdminCall;
 import io.cedarleaf.tx.server.proto.AdminResult;
 import io.cedarleaf.tx.server.proto.Hello;

@@ -1,10 +1,11 @@
 package io.cedarleaf.tx.server.transport;
 
-import static io.cedarleaf.tx.server.transport.FrameLayout.HEADER_BYTES;
-import static io.cedarleaf.tx.server.transport.FrameLayout.PREFIX_BYTES;
-import static io.cedarleaf.tx.server.transport.FrameLayout.RECORD_HEADER_BYTES;
-import static io.cedarleaf.tx.server.transport.FrameLayout.RECORD_LENGTH_OFFSET;
+import static io.cedarleaf.tx.server.frame.FrameLayout.HEADER_BYTES;
+import static io.cedarleaf.tx.server.frame.FrameLayout.PREFIX_BYTES;
+import static io.cedarleaf.tx.server.frame.FrameLayout.RECORD_HEADER_BYTES;
+import static io.cedarleaf.tx.server.frame.FrameLayout.RECORD_LENGTH_OFFSET;
 
+import io.cedarleaf.tx.server.frame.FrameLayout;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.server.frame.FrameLayout;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.netty.buffer.ByteBuf;

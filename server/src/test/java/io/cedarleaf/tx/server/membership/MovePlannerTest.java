@@ -9,7 +9,6 @@ import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.Move;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
-import io.cedarleaf.tx.server.cluster.Placement;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.testing.DetectsMutation;

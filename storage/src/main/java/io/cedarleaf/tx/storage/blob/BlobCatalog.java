@@ -3,10 +3,10 @@ package io.cedarleaf.tx.storage.blob;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.proto.BlobManifest;
-import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.SharedSegment;
 import java.io.IOException;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.storage.blob;
 
-import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.regex.Matcher;

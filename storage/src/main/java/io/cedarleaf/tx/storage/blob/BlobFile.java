@@ -3,10 +3,10 @@ package io.cedarleaf.tx.storage.blob;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
-import io.cedarleaf.tx.storage.wal.LogDirectory;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.UnreadableRangeException;
 import io.cedarleaf.tx.storage.wal.SharedSegment;
-import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

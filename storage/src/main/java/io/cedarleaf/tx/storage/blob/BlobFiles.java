@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.storage.blob;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.storage.BackgroundTasks;
-import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.FailureLatch;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
+import io.cedarleaf.tx.storage.runtime.WorkerGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.storage.blob;
 
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.storage.blob;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

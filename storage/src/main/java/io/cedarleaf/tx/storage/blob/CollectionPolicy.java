@@ -2,9 +2,9 @@ package io.cedarleaf.tx.storage.blob;
 
 import static java.util.Comparator.comparingDouble;
 
-import io.cedarleaf.tx.storage.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
-import io.cedarleaf.tx.storage.wal.LogDirectory;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.storage.blob;
 
-import io.cedarleaf.tx.storage.BackgroundTasks;
-import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
+import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

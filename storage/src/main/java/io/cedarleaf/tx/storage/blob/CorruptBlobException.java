@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.storage.blob;
 
-import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
+import io.cedarleaf.tx.storage.file.UnreadableRangeException;
 import java.io.IOException;
 
 /** A blob file is missing, truncated, unreadable or fails a checksum. */

@@ -3,11 +3,11 @@ package io.cedarleaf.tx.storage.blob;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.Comparator.comparingInt;
 
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

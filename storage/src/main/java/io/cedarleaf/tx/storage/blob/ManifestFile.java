@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.storage.blob;
 
+import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.UnreadableRangeException;
 import io.cedarleaf.tx.storage.proto.BlobManifest;
-import io.cedarleaf.tx.storage.wal.LogDirectory;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
-import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;

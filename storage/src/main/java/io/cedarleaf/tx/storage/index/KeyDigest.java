@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.storage.index;
 
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.Checksums;
 import java.security.DigestException;
 import java.security.MessageDigest;

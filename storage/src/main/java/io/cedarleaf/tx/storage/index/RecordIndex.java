@@ -1,14 +1,15 @@
 package io.cedarleaf.tx.storage.index;
 
-import static io.cedarleaf.tx.storage.ValueSlice.NO_LOG_POSITION;
+import static io.cedarleaf.tx.storage.shard.ValueSlice.NO_LOG_POSITION;
 
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore.Head;
-import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.Checksums;
+import io.cedarleaf.tx.storage.shard.CachedRow;
+import io.cedarleaf.tx.storage.shard.ShardStore.Head;
+import io.cedarleaf.tx.storage.shard.ValueSlice;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;

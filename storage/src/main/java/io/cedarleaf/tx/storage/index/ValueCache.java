@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.storage.index;
 
 import io.cedarleaf.tx.raft.memory.SizeClasses;
-import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.storage.shard.ValueSlice;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;

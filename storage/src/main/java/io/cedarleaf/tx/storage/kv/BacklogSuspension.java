@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
+import io.cedarleaf.tx.storage.file.IoBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Suspends the pacing of an {@link IoBudget} while one kind of work is behind. Thread-safe. */

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
-import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory;
 
 /**
  * Where and how a store's large values are kept.

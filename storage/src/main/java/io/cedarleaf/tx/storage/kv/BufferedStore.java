@@ -2,8 +2,9 @@ package io.cedarleaf.tx.storage.kv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.cedarleaf.tx.storage.file.FileCheck;
+import io.cedarleaf.tx.storage.file.IoBudget;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
-import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;

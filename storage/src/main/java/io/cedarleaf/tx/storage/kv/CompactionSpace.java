@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
-import io.cedarleaf.tx.storage.DiskReserve;
-import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.LogDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;

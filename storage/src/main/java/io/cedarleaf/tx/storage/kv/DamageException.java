@@ -2,7 +2,7 @@ package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
-import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
+import io.cedarleaf.tx.storage.file.UnreadableRangeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.rocksdb.RocksDBException;

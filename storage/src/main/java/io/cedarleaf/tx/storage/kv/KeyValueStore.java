@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
-import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.file.FileCheck;
+import io.cedarleaf.tx.storage.file.IoBudget;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

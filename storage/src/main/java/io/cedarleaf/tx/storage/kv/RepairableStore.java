@@ -2,9 +2,10 @@ package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.cedarleaf.tx.storage.StrictFiles;
+import io.cedarleaf.tx.storage.file.FileCheck;
+import io.cedarleaf.tx.storage.file.IoBudget;
+import io.cedarleaf.tx.storage.file.StrictFiles;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
-import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
+import io.cedarleaf.tx.storage.file.IoBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.base.Throwables;
-import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
+import io.cedarleaf.tx.storage.file.UnreadableRangeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

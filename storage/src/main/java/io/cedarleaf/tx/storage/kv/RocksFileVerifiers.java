@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
-import io.cedarleaf.tx.storage.scrub.FileCheck;
-import io.cedarleaf.tx.storage.scrub.FileCheck.Verifier;
+import io.cedarleaf.tx.storage.file.FileCheck;
+import io.cedarleaf.tx.storage.file.FileCheck.Verifier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

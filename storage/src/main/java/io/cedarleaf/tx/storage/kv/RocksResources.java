@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.kv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.cedarleaf.tx.storage.file.IoBudget;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,7 +66,7 @@ public final class RocksResources implements AutoCloseable {
 
   final Semaphore drainPermits = new Semaphore(BACKGROUND_THREAD_COUNT, /* fair= */ true);
   final Cache cache;
-  final RateLimiter rateLimiter;
+  public final RateLimiter rateLimiter;
   final ConcurrentTaskLimiter compactionLimiter;
   final IoBudget ioBudget;
   final Duration maxFileAge;

@@ -1,8 +1,9 @@
 package io.cedarleaf.tx.storage.scrub;
 
-import io.cedarleaf.tx.storage.BackgroundTasks;
-import io.cedarleaf.tx.storage.StorageEnvironment;
-import io.cedarleaf.tx.storage.kv.IoBudget;
+import io.cedarleaf.tx.storage.file.FileCheck;
+import io.cedarleaf.tx.storage.file.IoBudget;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
+import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;

@@ -3,9 +3,10 @@ package io.cedarleaf.tx.storage.wal;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.storage.BackgroundTasks;
-import io.cedarleaf.tx.storage.StorageEnvironment;
-import io.cedarleaf.tx.storage.WorkerGroup;
+import io.cedarleaf.tx.storage.file.UnreadableRangeException;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
+import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
+import io.cedarleaf.tx.storage.runtime.WorkerGroup;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog.EntryPage;
 import java.io.EOFException;

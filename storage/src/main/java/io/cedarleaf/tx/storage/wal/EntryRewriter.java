@@ -3,7 +3,7 @@ package io.cedarleaf.tx.storage.wal;
 import static io.cedarleaf.tx.storage.wal.LogFormat.createRecord;
 
 import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.storage.wal;
 
-import io.cedarleaf.tx.storage.BackgroundTasks;
-import io.cedarleaf.tx.storage.WorkerGroup;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
+import io.cedarleaf.tx.storage.runtime.WorkerGroup;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 

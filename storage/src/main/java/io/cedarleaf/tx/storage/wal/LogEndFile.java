@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.wal;
 
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An unreadable file is never overwritten. It is saved under the sequence of the last segment,
  * so that a later start can verify that segment's size.
  */
-final class LogEndFile {
-  static final String NAME = "log.end";
+public final class LogEndFile {
+  public static final String NAME = "log.end";
 
   static final String SAVED_SUFFIX = ".saved-end";
 

@@ -3,8 +3,9 @@ package io.cedarleaf.tx.storage.wal;
 import static io.cedarleaf.tx.storage.wal.LogFormat.FRAME_ALIGNMENT;
 import static io.cedarleaf.tx.storage.wal.LogFormat.FRAME_HEADER_BYTES;
 
+import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.proto.LogRecord;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.LogFormat.FrameHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.storage.wal;
 
-import io.cedarleaf.tx.storage.BackgroundTasks;
-import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.proto.LogRecord;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
+import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

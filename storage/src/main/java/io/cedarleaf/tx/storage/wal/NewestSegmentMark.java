@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.wal;
 
+import io.cedarleaf.tx.storage.file.LogDirectory;
 import java.io.IOException;
 
 /**

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.wal;
 
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.UnreadableRangeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.storage.wal;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 

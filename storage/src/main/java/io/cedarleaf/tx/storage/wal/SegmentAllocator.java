@@ -1,7 +1,8 @@
 package io.cedarleaf.tx.storage.wal;
 
-import io.cedarleaf.tx.storage.DiskReserve;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

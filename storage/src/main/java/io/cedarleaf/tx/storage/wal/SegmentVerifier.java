@@ -3,7 +3,7 @@ package io.cedarleaf.tx.storage.wal;
 import static io.cedarleaf.tx.storage.wal.LogFormat.FRAME_HEADER_BYTES;
 import static io.cedarleaf.tx.storage.wal.LogFormat.SEGMENT_HEADER_BYTES;
 
-import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.wal.LogFormat.FrameHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;

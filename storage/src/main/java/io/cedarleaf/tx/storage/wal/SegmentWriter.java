@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.storage.wal;
 
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;

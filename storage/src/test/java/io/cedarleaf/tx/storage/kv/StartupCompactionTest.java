@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.storage.wal.DiskDirectory;
-import io.cedarleaf.tx.storage.wal.LogDirectory;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.storage.file.DiskDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;

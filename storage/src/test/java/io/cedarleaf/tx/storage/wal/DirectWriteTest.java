@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.storage.LogEntries;
-import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.storage.file.DirectFile;
+import io.cedarleaf.tx.storage.file.DiskDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.storage.mvcc.LogEntries;
+import io.cedarleaf.tx.storage.runtime.TestEnvironment;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,8 +5,8 @@ import static io.cedarleaf.tx.storage.wal.LogFormat.SEGMENT_HEADER_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedOutputStream;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.proto.LogRecord;
-import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.LogFormat.FrameHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;

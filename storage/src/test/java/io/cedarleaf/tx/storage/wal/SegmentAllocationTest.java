@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
-import io.cedarleaf.tx.storage.LogEntries;
-import io.cedarleaf.tx.storage.TestEnvironment;
-import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.storage.file.DirectFile;
+import io.cedarleaf.tx.storage.file.DiskDirectory;
+import io.cedarleaf.tx.storage.file.FileCheck;
+import io.cedarleaf.tx.storage.file.SpaceReleaser;
+import io.cedarleaf.tx.storage.mvcc.LogEntries;
+import io.cedarleaf.tx.storage.runtime.TestEnvironment;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.File;
 import java.io.IOException;

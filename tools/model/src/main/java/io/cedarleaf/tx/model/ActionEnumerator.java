@@ -2,7 +2,7 @@ package io.cedarleaf.tx.model;
 
 import static io.cedarleaf.tx.model.Encoding.ABSENT;
 import static io.cedarleaf.tx.model.Encoding.READ_RETURNED;
-import static io.cedarleaf.tx.model.Encoding.WAITING_FOR_TICK;
+import static io.cedarleaf.tx.model.Encoding.WAITING_FOR_TIMESTAMP;
 import static io.cedarleaf.tx.model.ProtocolModel.isEnabled;
 
 import java.util.List;
@@ -26,10 +26,11 @@ final class ActionEnumerator {
     for (int reader = 0; reader < state.readTimestamp.length; reader++) {
       if (state.readTimestamp[reader] == 0)
         actions.add(new Action(ActionKind.START_READER, 0, 0, reader, 0, null));
-      if (state.readTimestamp[reader] != WAITING_FOR_TICK) continue;
+      if (state.readTimestamp[reader] != WAITING_FOR_TIMESTAMP) continue;
       for (int shared = 0;
-          shared <= (state.sharedTickMask >> scenario.transactionCount + reader & 1);
-          shared++) actions.add(new Action(ActionKind.FETCH_READ_TICK, 0, 0, reader, shared, null));
+          shared <= (state.sharedTimestampMask >> scenario.transactionCount + reader & 1);
+          shared++)
+        actions.add(new Action(ActionKind.FETCH_READ_TIMESTAMP, 0, 0, reader, shared, null));
     }
   }
 
@@ -97,7 +98,7 @@ final class ActionEnumerator {
     if (leader.liveAttempt[id] == 0) {
       if ((state.attemptCount[id] == 0 || state.remainingRetryCount > 0)
           && isStagingComplete(id)
-          && !leader.hasProposed(Kind.FLIP, id)
+          && !leader.hasProposed(Kind.COMMIT_RECORD, id)
           && !leader.hasProposed(Kind.ABORT, id))
         addAction(actions, ActionKind.BEGIN_ATTEMPT, leader, id, 0, null);
       return;
@@ -111,23 +112,28 @@ final class ActionEnumerator {
           && message.id() == id
           && message.attempt() == leader.liveAttempt[id])
         addAction(actions, ActionKind.ABORT_ON_CONFLICT, leader, id, 0, message);
-    boolean needsTick = leader.attemptTick[id] == 0;
-    Message firstFlip = guards.buildFlip(leader, id, false);
-    for (int variant = 0; variant < 2 && firstFlip != null; variant++) {
-      Message flip = variant == 0 ? firstFlip : guards.buildFlip(leader, id, true);
-      if (variant == 1 && flip.equals(firstFlip)) break;
-      // The offset may be relative to any issued tick. Refetching whenever the timestamp is
-      // beyond the attempt's own tick is also allowed, so both interpretations of the overflow
+    boolean needsTimestamp = leader.attemptTimestamp[id] == 0;
+    Message firstCommitRecord = guards.buildCommitRecord(leader, id, false);
+    for (int variant = 0; variant < 2 && firstCommitRecord != null; variant++) {
+      Message commitRecord =
+          variant == 0 ? firstCommitRecord : guards.buildCommitRecord(leader, id, true);
+      if (variant == 1 && commitRecord.equals(firstCommitRecord)) break;
+      // The offset may be relative to any issued oracle timestamp. Refetching whenever the
+      // timestamp is
+      // beyond the attempt's own oracle timestamp is also allowed, so both interpretations of the
+      // overflow
       // rule are explored.
       boolean overflows =
-          flip.timestamp() % scenario.tickGap == 0 && flip.timestamp() != leader.attemptTick[id];
-      needsTick |= flip.timestamp() >= leader.attemptTick[id] + scenario.tickGap;
+          commitRecord.timestamp() % scenario.timestampGap == 0
+              && commitRecord.timestamp() != leader.attemptTimestamp[id];
+      needsTimestamp |=
+          commitRecord.timestamp() >= leader.attemptTimestamp[id] + scenario.timestampGap;
       if (!(overflows && isEnabled(Rule.OVERFLOW_REFETCH)) && !guards.isObstructed(leader, id))
-        addAction(actions, ActionKind.PROPOSE_FLIP, leader, id, variant, flip);
+        addAction(actions, ActionKind.PROPOSE_COMMIT_RECORD, leader, id, variant, commitRecord);
     }
-    if (needsTick) addAction(actions, ActionKind.FETCH_TICK, leader, id, 0, null);
-    if (leader.attemptTick[id] == 0 && (state.sharedTickMask >> id & 1) == 1)
-      addAction(actions, ActionKind.FETCH_TICK, leader, id, 1, null);
+    if (needsTimestamp) addAction(actions, ActionKind.FETCH_TIMESTAMP, leader, id, 0, null);
+    if (leader.attemptTimestamp[id] == 0 && (state.sharedTimestampMask >> id & 1) == 1)
+      addAction(actions, ActionKind.FETCH_TIMESTAMP, leader, id, 1, null);
   }
 
   private boolean isStagingComplete(int id) {

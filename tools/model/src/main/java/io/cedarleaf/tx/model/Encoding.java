@@ -23,8 +23,8 @@ final class Encoding {
   /** The value of State.readTerm after the read has returned. It is 0 before the read is sent. */
   static final int READ_RETURNED = -1;
 
-  /** Value of State.readTimestamp while the reader waits for a tick. */
-  static final int WAITING_FOR_TICK = -1;
+  /** Value of State.readTimestamp while the reader waits for an oracle timestamp. */
+  static final int WAITING_FOR_TIMESTAMP = -1;
 
   static long mixHash(long hash, long value) {
     long mixed = (hash ^ value) * 0x9E3779B97F4A7C15L + 0x632BE59BD9B4E019L;

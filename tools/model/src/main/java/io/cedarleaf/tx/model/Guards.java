@@ -6,7 +6,10 @@ import static io.cedarleaf.tx.model.Encoding.SHRUNK;
 import static io.cedarleaf.tx.model.Encoding.STAGED;
 import static io.cedarleaf.tx.model.ProtocolModel.isEnabled;
 
-/** The conditions under which a leader may validate, flip, settle and read. Changes no state. */
+/**
+ * The conditions under which a leader may validate, commit record, settle and read. Changes no
+ * state.
+ */
 final class Guards {
   private final State state;
   private final Scenario scenario;
@@ -28,8 +31,8 @@ final class Guards {
       if (entry.kind() == Kind.VALIDATE
           && isEnabled(Rule.VALIDATION_COUNTS_PROPOSED)
           && scenario.isIncompatible(entry.id(), id, leader.shard, countsChecks)) return true;
-      if (entry.kind() == Kind.FLIP
-          && isEnabled(Rule.VALIDATION_COUNTS_FLIPS)
+      if (entry.kind() == Kind.COMMIT_RECORD
+          && isEnabled(Rule.VALIDATION_COUNTS_COMMIT_RECORDS)
           && scenario.isIncompatible(entry.id(), id, leader.shard, true)) return true;
     }
     return false;
@@ -54,12 +57,12 @@ final class Guards {
   }
 
   /**
-   * Returns the FLIP entry for the live attempt of id, or null while a reply or the tick is
-   * missing.
+   * Returns the COMMIT_RECORD entry for the live attempt of id, or null while a reply or the oracle
+   * timestamp is missing.
    */
-  Message buildFlip(Leader leader, int id, boolean usesLastReply) {
-    if (leader.attemptTick[id] == 0) return null;
-    int timestamp = Math.max(leader.attemptTick[id], leader.floor + 1), indexes = 0;
+  Message buildCommitRecord(Leader leader, int id, boolean usesLastReply) {
+    if (leader.attemptTimestamp[id] == 0) return null;
+    int timestamp = Math.max(leader.attemptTimestamp[id], leader.floor + 1), indexes = 0;
     for (int shard = 0; shard < scenario.shardCount; shard++) {
       if (!scenario.isParticipant(id, shard)) continue;
       Message reply = null;
@@ -73,7 +76,8 @@ final class Guards {
       timestamp = Math.max(timestamp, reply.timestamp());
       indexes |= (isEnabled(Rule.RECORD_LOG_INDEX) ? reply.index() : reply.attempt()) << 8 * shard;
     }
-    return new Message(Kind.FLIP, id, leader.liveAttempt[id], leader.shard, indexes, timestamp);
+    return new Message(
+        Kind.COMMIT_RECORD, id, leader.liveAttempt[id], leader.shard, indexes, timestamp);
   }
 
   private static int getNamedIndex(Leader home, int id, int shard) {
@@ -102,8 +106,8 @@ final class Guards {
       return Kind.DROP_AFTER_SHRINK;
     if (home.outcome[id] != ABSENT) return Kind.DROP_INTENT;
     // A leader that is not serving yet does not track the entries of earlier terms.
-    if (home.serving && home.hasProposed(Kind.FLIP, id))
-      return isEnabled(Rule.SETTLE_WAITS_FOR_FLIP) ? null : Kind.PUSHED;
+    if (home.serving && home.hasProposed(Kind.COMMIT_RECORD, id))
+      return isEnabled(Rule.SETTLE_WAITS_FOR_COMMIT_RECORD) ? null : Kind.PUSHED;
     return home.liveAttempt[id] == intent.attempt() ? Kind.PUSHED : Kind.DEAD_ATTEMPT;
   }
 
@@ -139,11 +143,11 @@ final class Guards {
    * Returns the commit timestamps that a read of key at timestamp finds, or null if it must wait.
    */
   int[] evaluateRead(Leader leader, int key, int timestamp) {
-    if (timestamp > leader.confirmedTick && isEnabled(Rule.READ_CONFIRMATION)) return null;
+    if (timestamp > leader.confirmedTimestamp && isEnabled(Rule.READ_CONFIRMATION)) return null;
     for (Message entry : leader.proposed)
       if (scenario.isWrite(entry.id(), key)
           && entry.timestamp() <= timestamp
-          && (entry.kind() == Kind.FLIP && isEnabled(Rule.READ_WAITS_FOR_FLIP)
+          && (entry.kind() == Kind.COMMIT_RECORD && isEnabled(Rule.READ_WAITS_FOR_COMMIT_RECORD)
               || entry.kind() == Kind.VALIDATE && isEnabled(Rule.READ_WAITS_FOR_VALIDATION)))
         return null;
     int[] found = leader.appliedTimestamp.clone();

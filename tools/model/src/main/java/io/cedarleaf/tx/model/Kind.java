@@ -14,7 +14,7 @@ enum Kind {
   DEAD_ATTEMPT,
   DROP_STAGED,
   // Entries that change a status record.
-  FLIP,
+  COMMIT_RECORD,
   ABORT,
   SHRINK;
 

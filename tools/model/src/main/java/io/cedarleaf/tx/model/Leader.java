@@ -20,19 +20,20 @@ final class Leader {
   boolean serving = true;
 
   /**
-   * The oracle's latest tick when this leader was deposed: the highest that it can have confirmed.
+   * The oracle's latest timestamp when this leader was deposed: the highest that it can have
+   * confirmed.
    */
-  int confirmedTick = NOT_DEPOSED;
+  int confirmedTimestamp = NOT_DEPOSED;
 
   /** How many of a deposed leader's proposed entries its successor kept. It may apply them late. */
   int retainedEntryCount;
 
-  int[] liveAttempt, attemptTick;
+  int[] liveAttempt, attemptTimestamp;
   ArrayList<Message> proposed = new ArrayList<>();
   long cachedHash;
 
   boolean isCurrent() {
-    return confirmedTick == NOT_DEPOSED;
+    return confirmedTimestamp == NOT_DEPOSED;
   }
 
   boolean hasProposed(Kind kind, int id) {
@@ -41,7 +42,7 @@ final class Leader {
   }
 
   void endAttempt(int id) {
-    liveAttempt[id] = attemptTick[id] = 0;
+    liveAttempt[id] = attemptTimestamp[id] = 0;
   }
 
   Leader createCopy() {
@@ -56,10 +57,10 @@ final class Leader {
     copy.term = term;
     copy.floor = floor;
     copy.serving = serving;
-    copy.confirmedTick = confirmedTick;
+    copy.confirmedTimestamp = confirmedTimestamp;
     copy.retainedEntryCount = retainedEntryCount;
     copy.liveAttempt = liveAttempt.clone();
-    copy.attemptTick = attemptTick.clone();
+    copy.attemptTimestamp = attemptTimestamp.clone();
     copy.proposed.addAll(proposed);
     return copy;
   }
@@ -74,13 +75,13 @@ final class Leader {
               term,
               floor,
               serving ? 1 : 0,
-              confirmedTick,
+              confirmedTimestamp,
               retainedEntryCount,
               appliedIndex,
               isEnabled(Rule.NEW_LEADER_FLOOR) ? 0 : maxAppliedTimestamp
             });
     for (int[] values :
-        new int[][] {outcome, participantIndexes, appliedTimestamp, liveAttempt, attemptTick})
+        new int[][] {outcome, participantIndexes, appliedTimestamp, liveAttempt, attemptTimestamp})
       hash = mixHash(hash, values);
     for (Intent intent : intents)
       hash =

@@ -2,7 +2,9 @@ package io.cedarleaf.tx.model;
 
 import static io.cedarleaf.tx.model.Encoding.mixHash;
 
-/** A message or a log entry. In a FLIP, index holds one byte for each participant shard. */
+/**
+ * A message or a log entry. In a COMMIT_RECORD, index holds one byte for each participant shard.
+ */
 record Message(Kind kind, int id, int attempt, int shard, int index, int timestamp) {
   long computeHash() {
     return mixHash(

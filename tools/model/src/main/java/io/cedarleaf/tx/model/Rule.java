@@ -12,8 +12,8 @@ enum Rule {
   SETTLE_TERM_RULE,
   SETTLE_SERVING_RULE,
   OVERFLOW_REFETCH,
-  READ_WAITS_FOR_FLIP,
-  SETTLE_WAITS_FOR_FLIP,
+  READ_WAITS_FOR_COMMIT_RECORD,
+  SETTLE_WAITS_FOR_COMMIT_RECORD,
   READ_WAITS_FOR_VALIDATION,
   VALIDATION_COUNTS_PROPOSED,
   FIRST_OUTCOME_WINS,
@@ -30,8 +30,8 @@ enum Rule {
   ACKNOWLEDGE_APPLIED_INDEX,
   /** Committing a check raises the floor, although it writes nothing. */
   CHECK_RAISES_FLOOR,
-  /** The home steps of a proposed flip obstruct validations as intents do. */
-  VALIDATION_COUNTS_FLIPS,
+  /** The home steps of a proposed commit record obstruct validations as intents do. */
+  VALIDATION_COUNTS_COMMIT_RECORDS,
   /** A duplicate stage request leaves a validated intent unchanged. */
   STAGE_KEEPS_VALIDATED,
   /** The sweeper's drop entry removes an intent only if it is still staged. */

@@ -22,12 +22,12 @@ final class Scenario {
   final int keyCount,
       shardCount,
       transactionCount,
-      tickGap,
+      timestampGap,
       maxElectionCount,
       maxDuplicateCount,
       maxRetryCount,
       maxFenceCount;
-  final boolean sharesTicks;
+  final boolean sharesTimestamps;
 
   Scenario(String text) {
     this.text = text;
@@ -48,12 +48,12 @@ final class Scenario {
     shardCount =
         1 + Math.max(Arrays.stream(keyShard).max().orElse(0), Arrays.stream(home).max().orElse(0));
     readers = fields.containsKey("readers") ? fields.get("readers").split(",") : new String[0];
-    tickGap = Integer.parseInt(fields.getOrDefault("gap", "2"));
+    timestampGap = Integer.parseInt(fields.getOrDefault("gap", "2"));
     maxElectionCount = Integer.parseInt(fields.getOrDefault("elections", "0"));
     maxDuplicateCount = Integer.parseInt(fields.getOrDefault("duplicates", "0"));
     maxRetryCount = Integer.parseInt(fields.getOrDefault("retries", "0"));
     maxFenceCount = Integer.parseInt(fields.getOrDefault("fences", "0"));
-    sharesTicks = fields.getOrDefault("shared_ticks", "0").equals("1");
+    sharesTimestamps = fields.getOrDefault("shared_ticks", "0").equals("1");
   }
 
   boolean isWrite(int id, int key) {

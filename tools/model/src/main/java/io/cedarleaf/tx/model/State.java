@@ -18,14 +18,16 @@ final class State implements Cloneable {
   /** A set of messages. A lost message is one that is never delivered. */
   ArrayList<Message> network = new ArrayList<>();
 
-  int latestTick,
+  int latestTimestamp,
       remainingElectionCount,
       remainingDuplicateCount,
       remainingRetryCount,
       remainingFenceCount;
 
-  /** One bit per transaction, then per reader: latestTick was issued after it began to wait. */
-  int sharedTickMask;
+  /**
+   * One bit per transaction, then per reader: latestTimestamp was issued after it began to wait.
+   */
+  int sharedTimestampMask;
 
   int[] attemptCount, expectedVersion, readTimestamp, readTerm;
   // History variables, used by the invariants.
@@ -45,7 +47,7 @@ final class State implements Cloneable {
       leader.appliedTimestamp = new int[count];
       leader.intents = new Intent[count];
       leader.liveAttempt = new int[count];
-      leader.attemptTick = new int[count];
+      leader.attemptTimestamp = new int[count];
       for (int id = 0; id < count; id++)
         if (scenario.staged[id] && scenario.isParticipant(id, shard))
           send(new Message(Kind.STAGE, id, STAGED, shard, 0, 0));
@@ -86,12 +88,12 @@ final class State implements Cloneable {
         mixHash(
             2,
             new int[] {
-              latestTick,
+              latestTimestamp,
               remainingElectionCount,
               remainingDuplicateCount,
               remainingRetryCount,
               remainingFenceCount,
-              sharedTickMask,
+              sharedTimestampMask,
               maxAcknowledgedTimestamp
             });
     for (int[] values :
@@ -138,13 +140,13 @@ final class State implements Cloneable {
     appendTrace("proposes ", entry);
   }
 
-  int fetchTick(boolean shared) {
+  int fetchTimestamp(boolean shared) {
     if (!shared) {
-      latestTick += scenario.tickGap;
-      if (scenario.sharesTicks) sharedTickMask = -1;
+      latestTimestamp += scenario.timestampGap;
+      if (scenario.sharesTimestamps) sharedTimestampMask = -1;
     }
-    appendTrace("tick=", latestTick);
-    return latestTick;
+    appendTrace("oracleTimestamp=", latestTimestamp);
+    return latestTimestamp;
   }
 
   /**

@@ -6,7 +6,7 @@ import static io.cedarleaf.tx.model.Encoding.ATTEMPTS_PER_TERM;
 import static io.cedarleaf.tx.model.Encoding.READ_RETURNED;
 import static io.cedarleaf.tx.model.Encoding.SHRUNK;
 import static io.cedarleaf.tx.model.Encoding.STAGED;
-import static io.cedarleaf.tx.model.Encoding.WAITING_FOR_TICK;
+import static io.cedarleaf.tx.model.Encoding.WAITING_FOR_TIMESTAMP;
 import static io.cedarleaf.tx.model.ProtocolModel.isEnabled;
 
 import java.util.Arrays;
@@ -37,7 +37,7 @@ final class Transitions {
               + switch (action.kind()) {
                 case APPLY_ENTRY, START_SERVING -> "";
                 case ELECT_LEADER -> " surviving_entries=" + action.argument();
-                case START_READER, FETCH_READ_TICK -> " R" + id;
+                case START_READER, FETCH_READ_TIMESTAMP -> " R" + id;
                 case RECEIVE_READ, RETURN_READ -> " R" + id + " key=" + action.argument();
                 default -> " T" + id;
               });
@@ -46,7 +46,8 @@ final class Transitions {
     switch (action.kind()) {
       case BEGIN_ATTEMPT -> beginAttempt(leader, id);
       case END_ATTEMPT -> leader.endAttempt(id);
-      case FETCH_TICK -> leader.attemptTick[id] = state.fetchTick(action.argument() == 1);
+      case FETCH_TIMESTAMP ->
+          leader.attemptTimestamp[id] = state.fetchTimestamp(action.argument() == 1);
       case DELIVER -> {
         state.network.remove(action.message());
         receiveRequest(leader, action.message());
@@ -55,7 +56,7 @@ final class Transitions {
         state.remainingDuplicateCount--;
         receiveRequest(leader, action.message());
       }
-      case PROPOSE_FLIP -> {
+      case PROPOSE_COMMIT_RECORD -> {
         int key = guards.findConflictingKey(leader, id);
         if (key >= 0)
           abortOnConflict(
@@ -92,16 +93,18 @@ final class Transitions {
       case ELECT_LEADER -> electLeader(leader, action.argument());
       case START_SERVING -> {
         leader.floor =
-            isEnabled(Rule.NEW_LEADER_FLOOR) ? state.fetchTick(false) : leader.maxAppliedTimestamp;
+            isEnabled(Rule.NEW_LEADER_FLOOR)
+                ? state.fetchTimestamp(false)
+                : leader.maxAppliedTimestamp;
         leader.serving = true;
       }
       case START_READER -> {
         state.timestampBeforeStart[scenario.transactionCount + id] = state.maxAcknowledgedTimestamp;
-        state.sharedTickMask &= ~(1 << scenario.transactionCount + id);
-        state.readTimestamp[id] = WAITING_FOR_TICK;
-        if (!scenario.sharesTicks) fetchReadTick(id, false);
+        state.sharedTimestampMask &= ~(1 << scenario.transactionCount + id);
+        state.readTimestamp[id] = WAITING_FOR_TIMESTAMP;
+        if (!scenario.sharesTimestamps) fetchReadTimestamp(id, false);
       }
-      case FETCH_READ_TICK -> fetchReadTick(id, action.argument() == 1);
+      case FETCH_READ_TIMESTAMP -> fetchReadTimestamp(id, action.argument() == 1);
       case RECEIVE_READ -> {
         leader.floor = Math.max(leader.floor, state.readTimestamp[id]);
         state.readTerm[state.getSlot(id, action.argument())] = leader.term;
@@ -180,15 +183,15 @@ final class Transitions {
           state.expectedVersion[state.getSlot(id, key)] =
               state.getVersion(state.finalOutcome, key, Integer.MAX_VALUE, -1);
     }
-    state.sharedTickMask &= ~(1 << id);
+    state.sharedTimestampMask &= ~(1 << id);
     leader.liveAttempt[id] = leader.term * ATTEMPTS_PER_TERM + state.attemptCount[id];
     for (int shard = 0; shard < scenario.shardCount; shard++)
       if (scenario.isParticipant(id, shard))
         state.send(new Message(Kind.VALIDATE, id, leader.liveAttempt[id], shard, 0, 0));
   }
 
-  private void fetchReadTick(int reader, boolean shared) {
-    state.readTimestamp[reader] = state.fetchTick(shared);
+  private void fetchReadTimestamp(int reader, boolean shared) {
+    state.readTimestamp[reader] = state.fetchTimestamp(shared);
     int acknowledged = state.timestampBeforeStart[scenario.transactionCount + reader];
     state.timestampBeforeStart[scenario.transactionCount + reader] = 0;
     if (state.readTimestamp[reader] < acknowledged)
@@ -203,7 +206,7 @@ final class Transitions {
   private void electLeader(Leader deposed, int retainedEntryCount) {
     state.remainingElectionCount--;
     Leader elected = deposed.createCopy();
-    deposed.confirmedTick = state.latestTick;
+    deposed.confirmedTimestamp = state.latestTimestamp;
     deposed.retainedEntryCount = retainedEntryCount;
     elected.term++;
     elected.serving = false;
@@ -245,12 +248,12 @@ final class Transitions {
                   intent.index(),
                   intent.minCommitTimestamp()));
       }
-      case FLIP, ABORT -> {
+      case COMMIT_RECORD, ABORT -> {
         if (leader.outcome[id] != ABSENT && isEnabled(Rule.FIRST_OUTCOME_WINS)) return;
-        leader.outcome[id] = entry.kind() == Kind.FLIP ? entry.timestamp() : ABORTED;
+        leader.outcome[id] = entry.kind() == Kind.COMMIT_RECORD ? entry.timestamp() : ABORTED;
         leader.participantIndexes[id] = entry.index();
         invariants.acknowledgeOutcome(id, leader.outcome[id]);
-        if (entry.kind() == Kind.FLIP) applySteps(leader, id, entry.timestamp());
+        if (entry.kind() == Kind.COMMIT_RECORD) applySteps(leader, id, entry.timestamp());
       }
       case SHRINK -> leader.participantIndexes[id] = SHRUNK;
       default -> {

@@ -32,7 +32,7 @@ import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.ParticipantList;
 import io.cedarleaf.tx.transaction.state.Proposer;
-import io.cedarleaf.tx.transaction.timestamp.TickWaiter;
+import io.cedarleaf.tx.transaction.timestamp.TimestampWaiter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * One commit at its home leader: attempts, until one proposes the COMMITTED record or the commit is
  * aborted or refused. It sends only refusals; the requests that wait for the record send outcomes.
  */
-final class Commit implements Validation.Listener, Proposer, TickWaiter {
+final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   /**
    * Any writer may end an attempt this old. Later attempts get longer, so a large one can finish.
    */
@@ -60,7 +60,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private static final int NO_GROUP = -1;
 
   private enum State {
-    /** The attempt is live, and waits for its participants or for a tick. */
+    /** The attempt is live, and waits for its participants or for an oracle timestamp. */
     WAITING,
     /** The attempt is live, and validates the steps on the home shard. */
     VALIDATING_HOME,
@@ -152,8 +152,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private long deadlineNanos;
   private boolean requestedAbort;
 
-  /** 0 while a tick is being fetched. */
-  private long tick;
+  /** 0 while an oracle timestamp is being fetched. */
+  private long oracleTimestamp;
 
   private int attemptCount;
   private long attemptStartNanos;
@@ -173,7 +173,10 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   /** Claims the keys of the home steps while the COMMITTED record is proposed. */
   private @Nullable Intent homeIntent;
 
-  /** A participant's failure that counts once a tick has shown that the request is valid. */
+  /**
+   * A participant's failure that counts once an oracle timestamp has shown that the request is
+   * valid.
+   */
   private @Nullable Outcome deferredFailure;
 
   Commit(
@@ -198,7 +201,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     this.priority =
         request.isRerun()
             ? request.commit.priority
-            : shared.computePriority(leadership.ticks.getNewestTick());
+            : shared.computePriority(leadership.timestampClient.getNewestTimestamp());
     this.deadlineNanos = leadership.context.getDeadlineNanos(request.timeoutMillis);
     for (int start = 0; start < steps.getStepCount(); start = steps.findGroupEnd(start)) {
       if (steps.getShard(start) == leadership.shard) {
@@ -225,7 +228,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   }
 
   void start() {
-    fetchTick();
+    fetchTimestamp();
     startAttempt();
     if (homeGroupStart != NO_GROUP && !leadership.headLoads.isFull()) {
       retainHomeKeys();
@@ -253,13 +256,13 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     }
   }
 
-  private void fetchTick() {
-    tick = 0;
-    leadership.ticks.fetchTick(this);
+  private void fetchTimestamp() {
+    oracleTimestamp = 0;
+    leadership.timestampClient.fetchTimestamp(this);
   }
 
   @Override
-  public void onTick(long fetched) {
+  public void onTimestamp(long fetched) {
     // mutation condition-unissued-commit: replace condition with `false`
     if (request.clientTimestamp > fetched) {
       // Every write up to now would pass "no write since" such a snapshot.
@@ -270,7 +273,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
                   "version, snapshot or priority", request.clientTimestamp, fetched)));
       return;
     }
-    tick = fetched;
+    oracleTimestamp = fetched;
     if (deferredFailure != null) {
       onFailed(deferredFailure);
     } else {
@@ -297,7 +300,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
       call.logIndex = 0;
       pendingReplyCount++;
-      leadership.router.startCall(call.getShard(), call);
+      leadership.rpcClient.startCall(call.getShard(), call);
     }
   }
 
@@ -315,7 +318,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
         leadership.context.environment.getMemoryBudget().recordCommitRefusal();
       }
       confirmRefusal(reply.getResponse());
-    } else if (request.clientTimestamp > leadership.ticks.getNewestTick()) {
+    } else if (request.clientTimestamp > leadership.timestampClient.getNewestTimestamp()) {
       // mutation condition-unissued-failure: replace statement with `onFailed(reply.getFailure());`
       deferredFailure = reply.getFailure();
     } else {
@@ -329,7 +332,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     }
     if (state == State.ATTEMPT_ENDED) {
       startAttempt();
-    } else if (state == State.WAITING && tick != 0) {
+    } else if (state == State.WAITING && oracleTimestamp != 0) {
       validateHomeSteps();
     }
   }
@@ -360,23 +363,24 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
       startAttempt();
       return;
     }
-    long lowerBound = Math.max(Math.max(tick, minCommitTimestamp), leadership.getFloor() + 1);
+    long lowerBound =
+        Math.max(Math.max(oracleTimestamp, minCommitTimestamp), leadership.getFloor() + 1);
     long commitTimestamp =
         Timestamps.roundUpCommitTimestamp(
             lowerBound, hasParticipantDeletion || effects.hasDeletion());
     // mutation transaction-offset-overflow: replace condition with `false`
     if (hasOffsetOverflow(lowerBound) || hasOffsetOverflow(commitTimestamp)) {
-      // The oracle may still issue this value as a tick, after the commit is acknowledged.
-      leadership.context.countEvent(Event.TICK_OFFSET_OVERFLOWED);
+      // The oracle may still issue this value as a timestamp, after the commit is acknowledged.
+      leadership.context.countEvent(Event.TIMESTAMP_OFFSET_OVERFLOWED);
       state = State.WAITING;
-      fetchTick();
+      fetchTimestamp();
     } else {
       proposeCommitRecord(effects, commitTimestamp);
     }
   }
 
   private boolean hasOffsetOverflow(long timestamp) {
-    return timestamp > tick && timestamp % Timestamps.TICK_SPACING == 0;
+    return timestamp > oracleTimestamp && timestamp % Timestamps.ORACLE_SPACING == 0;
   }
 
   private void proposeCommitRecord(EffectList effects, long commitTimestamp) {
@@ -426,7 +430,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     }
     status.hotSlot =
         Math.max(
-            status.hotSlot, HotCounters.findHotSlot(homeIntent, leadership.ticks.getNewestTick()));
+            status.hotSlot,
+            HotCounters.findHotSlot(homeIntent, leadership.timestampClient.getNewestTimestamp()));
     records.markFinal(status, request.fingerprint, commitTimestamp, null);
   }
 
@@ -550,11 +555,11 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
    */
   void abortIfStalled(long maxBytes) {
     if (request.sizeBytes <= maxBytes
-        && !leadership.router.messenger.remoteCalls.isCounted(request.responder)) {
+        && !leadership.rpcClient.messenger.remoteCalls.isCounted(request.responder)) {
       return;
     }
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
-      if (call.isPending() && leadership.router.isUnresponsive(call.getShard())) {
+      if (call.isPending() && leadership.rpcClient.isUnresponsive(call.getShard())) {
         onFailed(
             Messages.createAbort(AbortReason.ABORT_REASON_UNAVAILABLE)
                 .setMessage(
@@ -577,8 +582,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     Call request = Call.newBuilder().setFailStalledValidation(status.createId()).build();
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
       if (call.isPending()) {
-        leadership.router.messenger.sendCall(
-            leadership.router.getLeaderId(call.getShard()),
+        leadership.rpcClient.messenger.sendCall(
+            leadership.rpcClient.getLeaderId(call.getShard()),
             call.getShard(),
             leadership.context.allocateCallId(),
             request);
@@ -599,6 +604,6 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     if (!silentShards.isEmpty()) {
       return "shards " + silentShards;
     }
-    return tick == 0 ? "the timestamp oracle" : "an intent of another transaction";
+    return oracleTimestamp == 0 ? "the timestamp oracle" : "an intent of another transaction";
   }
 }

@@ -30,7 +30,7 @@ final class CommitContext {
   }
 
   /** Returns the age of a new transaction. The offset tells apart the reruns of different ones. */
-  long computePriority(long newestTick) {
-    return newestTick + attemptSequence % Timestamps.TICK_SPACING;
+  long computePriority(long newestTimestamp) {
+    return newestTimestamp + attemptSequence % Timestamps.ORACLE_SPACING;
   }
 }

@@ -11,15 +11,15 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.memory.BufferViews;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.StagedTransaction;
@@ -42,7 +42,7 @@ public final class Coordinator {
       Messages.createAbort(AbortReason.ABORT_REASON_REQUESTED).build();
 
   private final Leadership leadership;
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final StatusTable records;
   private final Validator validator;
   private final ClaimTable claims;

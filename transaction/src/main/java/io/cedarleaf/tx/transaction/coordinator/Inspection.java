@@ -100,7 +100,7 @@ public final class Inspection {
     pendingReplyCount = queries.size();
     queries.forEach(
         (shard, query) ->
-            leadership.router.call(
+            leadership.rpcClient.call(
                 shard,
                 Call.newBuilder().setGetStagedSteps(query).build(),
                 () -> pendingReplyCount > 0 && leadership.isActiveBefore(deadlineNanos),

@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
-import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.rpc.Responder;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +12,11 @@ import java.util.Map;
 public final class InspectionCharges {
   private record Charge(long sizeBytes, long deadlineNanos) {}
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final NodeMemoryBudget budget;
   private final Map<Responder, Charge> chargesByCall = new LinkedHashMap<>();
 
-  public InspectionCharges(LoopContext context) {
+  public InspectionCharges(ProtocolContext context) {
     this.context = context;
     budget = context.environment.getMemoryBudget();
   }

@@ -4,7 +4,7 @@ import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ResolveCallEncoder;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -69,7 +69,7 @@ public final class ParticipantResolver {
   }
 
   private final Leadership leadership;
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final Int2ObjectHashMap<TrackedShard> trackedShards = new Int2ObjectHashMap<>();
   private final ResolveCallEncoder encoder = new ResolveCallEncoder();
   private long nextProposalNanos;
@@ -120,7 +120,7 @@ public final class ParticipantResolver {
   ResolveCallEncoder reserveResolution(int shard, boolean isLazy) {
     trackShard(shard);
     MutableDirectBuffer buffer =
-        leadership.router.reserveOneWayCall(
+        leadership.rpcClient.reserveOneWayCall(
             shard, MessageType.RESOLVE, ResolveCallEncoder.BLOCK_LENGTH, isLazy);
     return encoder.wrap(buffer, TransactionMessage.BODY_OFFSET);
   }
@@ -155,7 +155,7 @@ public final class ParticipantResolver {
       tracked.clearWatermarkAfterLoss();
       long lowestLogIndex = leadership.state.unresolvedCommits.getLowestLogIndex(tracked.shard);
       if (lowestLogIndex == 0) {
-        leadership.router.cancelCall(tracked);
+        leadership.rpcClient.cancelCall(tracked);
         iterator.remove();
       } else if (tracked.watermark >= lowestLogIndex) {
         context.countEvent(Event.WATERMARK_PROPOSED);
@@ -166,7 +166,7 @@ public final class ParticipantResolver {
       } else if (context.hasPassed(tracked.nextPollNanos) && !tracked.isPending()) {
         context.countEvent(Event.WATERMARK_POLLED);
         // mutation transaction-watermark-poll: delete statement
-        leadership.router.startCall(tracked.shard, tracked);
+        leadership.rpcClient.startCall(tracked.shard, tracked);
       }
       tracked.watermark = 0;
     }

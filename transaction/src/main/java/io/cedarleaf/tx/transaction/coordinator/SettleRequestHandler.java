@@ -76,7 +76,7 @@ public final class SettleRequestHandler {
     if (status != null && status.commit != null) {
       // mutation transaction-settle-proposed-flip: replace condition with `false`
       if (status.commit.isProposedFor(shard, query)) {
-        leadership.context.countEvent(Event.SETTLE_WAITED_FOR_FLIP);
+        leadership.context.countEvent(Event.SETTLE_WAITED_FOR_COMMIT_RECORD);
         long deadlineNanos = leadership.context.getDeadlineNanos(Limits.DEFAULT_TIMEOUT_MILLIS);
         records.waitForChange(status, new WaitingQuery(deadlineNanos, answer, queryIndex));
         return;

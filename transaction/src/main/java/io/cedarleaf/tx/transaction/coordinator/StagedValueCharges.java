@@ -2,8 +2,8 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
-import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -53,11 +53,12 @@ public final class Stager {
             records.loadRecord(
                 request.getId(), deadlineNanos, status -> startStaging(status, staging));
     if (leadership.state.openRecords.get(request.getId()) != null
-        && staging.findNewestTimestamp() <= leadership.ticks.getNewestTick()) {
+        && staging.findNewestTimestamp() <= leadership.timestampClient.getNewestTimestamp()) {
       loadRecord.run();
     } else {
-      // The lifetime and the condition need the newest tick, which on an idle shard may be old.
-      leadership.ticks.fetchTick(
+      // The lifetime and the condition need the newest oracle timestamp, which on an idle shard may
+      // be old.
+      leadership.timestampClient.fetchTimestamp(
           () -> leadership.isActiveBefore(deadlineNanos), _ -> loadRecord.run());
     }
   }
@@ -144,11 +145,11 @@ public final class Stager {
 
   private void checkConditions(@Nullable StagedTransaction open, Staging staging) {
     long timestamp = staging.findNewestTimestamp();
-    long tick = leadership.ticks.getNewestTick();
+    long oracleTimestamp = leadership.timestampClient.getNewestTimestamp();
     // mutation condition-unissued-stage: replace condition with `false`
-    if (timestamp > tick) {
+    if (timestamp > oracleTimestamp) {
       throw InvalidRequestException.createInvalid(
-          Messages.describeUnissuedTimestamp("version or snapshot", timestamp, tick));
+          Messages.describeUnissuedTimestamp("version or snapshot", timestamp, oracleTimestamp));
     }
     // Only a step's shard knows whether an earlier step has registered the snapshot there.
     long snapshot = staging.findOldestSnapshot();
@@ -197,7 +198,7 @@ public final class Stager {
         request.getLifetimeSeconds() == 0
             ? Limits.DEFAULT_LIFETIME_SECONDS
             : request.getLifetimeSeconds();
-    return leadership.ticks.getNewestTick()
+    return leadership.timestampClient.getNewestTimestamp()
         + Timestamps.toInterval(Timestamps.addMargin(Duration.ofSeconds(lifetimeSeconds)));
   }
 
@@ -224,7 +225,7 @@ public final class Stager {
     staging.pendingShards.or(staging.shards);
     batches.forEach(
         (shard, batch) ->
-            leadership.router.call(
+            leadership.rpcClient.call(
                 shard,
                 Call.newBuilder().setStage(batch).build(),
                 () ->
@@ -255,8 +256,8 @@ public final class Stager {
   }
 
   private void refuseIfStalled(StatusRecord status, Staging staging) {
-    if (leadership.router.messenger.remoteCalls.isCounted(staging.responder)
-        && staging.pendingShards.stream().anyMatch(leadership.router::isUnresponsive)) {
+    if (leadership.rpcClient.messenger.remoteCalls.isCounted(staging.responder)
+        && staging.pendingShards.stream().anyMatch(leadership.rpcClient::isUnresponsive)) {
       staging.refusal =
           Messages.createRefusal(
               RefusalCode.UNAVAILABLE,

@@ -40,7 +40,7 @@ final class Staging {
   /** The memory that is reserved for the addition to the OPEN record. */
   long reservedBytes;
 
-  /** The tick after which the transaction may be aborted. */
+  /** The oracle timestamp after which the transaction may be aborted. */
   long transactionDeadline;
 
   final BitSet shards = new BitSet();

@@ -15,8 +15,8 @@ import io.cedarleaf.tx.transaction.proto.Finish;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.state.AbortDetailTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatusTable {
   private final Leadership leadership;
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final IdTable<StatusRecord> records = new IdTable<>();
 
   /** No commit or request has an earlier deadline, so a tick before this time visits no record. */
@@ -281,7 +281,8 @@ public final class StatusTable {
       open.getSteps().forEach(step -> shards.set(context.getShard(step.getKey().getPartition())));
     }
     shards.clear(leadership.shard);
-    long abortTimestamp = Math.max(leadership.getFloor() + 1, leadership.ticks.getNewestTick());
+    long abortTimestamp =
+        Math.max(leadership.getFloor() + 1, leadership.timestampClient.getNewestTimestamp());
     Finish.Builder finish =
         Finish.newBuilder()
             .setId(status.createId())
@@ -291,7 +292,9 @@ public final class StatusTable {
                     .setAbort(abort)
                     .setAbortTimestamp(abortTimestamp))
             .setDetailsTimestamp(
-                AbortDetailTable.hasDetails(abort) ? leadership.ticks.getNewestTick() : 0);
+                AbortDetailTable.hasDetails(abort)
+                    ? leadership.timestampClient.getNewestTimestamp()
+                    : 0);
     proposeCommand(
         Command.newBuilder().setFinish(finish),
         () -> {
@@ -310,7 +313,7 @@ public final class StatusTable {
     shards.stream()
         .forEach(
             shard ->
-                leadership.router.call(
+                leadership.rpcClient.call(
                     shard, call, () -> leadership.isActiveBefore(deadlineNanos), _ -> {}));
   }
 

@@ -10,11 +10,11 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
-import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,8 +33,8 @@ final class Admission {
   /** Stands for a resource that no loop measures. */
   private static final int LATE_REQUEST_LOAD = 150;
 
-  private final LoopContext context;
-  private final Router router;
+  private final ProtocolContext context;
+  private final ShardRpcClient rpcClient;
   private final Consumer<ClientRequest> starter;
 
   /** The writes and then the reads of each shard, and last the large requests. Created lazily. */
@@ -54,9 +54,9 @@ final class Admission {
   private long earliestDeadlineNanos;
 
   /** Each request that is given to starter must be given to {@link #releaseRequest} later. */
-  Admission(LoopContext context, Router router, Consumer<ClientRequest> starter) {
+  Admission(ProtocolContext context, ShardRpcClient rpcClient, Consumer<ClientRequest> starter) {
     this.context = context;
-    this.router = router;
+    this.rpcClient = rpcClient;
     this.starter = starter;
     queues = new CreditQueue[2 * context.shardMap.getShardCount() + 1];
     periodEndNanos = context.getNowNanos();
@@ -111,10 +111,10 @@ final class Admission {
   private int getLoad(ClientRequest request, CreditQueue queue) {
     int load = context.congestion.getLoad();
     if (queue.shard != CreditQueue.ALL_SHARDS) {
-      return Math.max(load, router.getLoad(queue.shard));
+      return Math.max(load, rpcClient.getLoad(queue.shard));
     }
     for (int shard : request.shards) {
-      load = Math.max(load, router.getLoad(shard));
+      load = Math.max(load, rpcClient.getLoad(shard));
     }
     return load;
   }
@@ -151,8 +151,8 @@ final class Admission {
       queue.extendCredits(isFinishing);
     } else {
       // A loop that forwards its commits to their homes gets no other reply from a participant.
-      router.probeIfSilent(queue.shard, CreditQueue.PERIOD_NANOS);
-      if (isAnswering(queue) && router.getLoad(queue.shard) < HIGH_LOAD) {
+      rpcClient.probeIfSilent(queue.shard, CreditQueue.PERIOD_NANOS);
+      if (isAnswering(queue) && rpcClient.getLoad(queue.shard) < HIGH_LOAD) {
         queue.extendCredits(isFinishing);
       }
     }
@@ -161,12 +161,12 @@ final class Admission {
 
   private boolean isAnswering(CreditQueue queue) {
     return queue.shard == CreditQueue.ALL_SHARDS
-        || router.hasReplied(queue.shard, 2 * CreditQueue.PERIOD_NANOS);
+        || rpcClient.hasReplied(queue.shard, 2 * CreditQueue.PERIOD_NANOS);
   }
 
   private boolean hasNewLeader(CreditQueue queue) {
     return queue.shard != CreditQueue.ALL_SHARDS
-        && router.getLeaderAgeNanos(queue.shard) < LEADER_WARM_UP_NANOS;
+        && rpcClient.getLeaderAgeNanos(queue.shard) < LEADER_WARM_UP_NANOS;
   }
 
   /**

@@ -9,11 +9,11 @@ import io.cedarleaf.tx.api.wire.KeyView;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.api.wire.ViewList;
-import io.cedarleaf.tx.storage.LoadCharge;
+import io.cedarleaf.tx.storage.mvcc.LoadCharge;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
@@ -65,7 +65,7 @@ final class ClientRequest {
   /** The position among the gateway's started requests, or NOT_ACTIVE. */
   int activeIndex = NOT_ACTIVE;
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final Gateway gateway;
 
   /** A copy of the content, in the form that a call sends. */
@@ -76,7 +76,7 @@ final class ClientRequest {
 
   private @Nullable LoadCharge resultCharge;
 
-  ClientRequest(LoopContext context, Gateway gateway, RequestView request, ResponseSink sink) {
+  ClientRequest(ProtocolContext context, Gateway gateway, RequestView request, ResponseSink sink) {
     this.context = context;
     this.gateway = gateway;
     this.sink = sink;

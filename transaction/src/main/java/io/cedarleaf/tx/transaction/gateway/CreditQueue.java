@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import java.util.ArrayDeque;
 
 /**
@@ -41,7 +41,7 @@ final class CreditQueue {
   final ArrayDeque<ClientRequest> waitingRequests = new ArrayDeque<>();
   final Response overloadRefusal;
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final int minCredits;
   private final int maxCredits;
   private double credits;
@@ -51,7 +51,7 @@ final class CreditQueue {
   /** Finite while the queue sheds load. */
   private double maxLength = Double.POSITIVE_INFINITY;
 
-  CreditQueue(LoopContext context, int shard) {
+  CreditQueue(ProtocolContext context, int shard) {
     this.context = context;
     this.shard = shard;
     maxCredits = Math.max(1, context.options.maxRequestCount() / 4);

@@ -11,13 +11,13 @@ import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
-import io.cedarleaf.tx.transaction.timestamp.TickClient;
-import io.cedarleaf.tx.transaction.timestamp.TickWaiter;
+import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
+import io.cedarleaf.tx.transaction.timestamp.TimestampWaiter;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a client's keys from their shards at one snapshot. */
-final class DistributedRead implements TickWaiter {
+final class DistributedRead implements TimestampWaiter {
   /** The most that the uncharged parts of one result total. */
   private static final int MAX_UNCHARGED_BYTES = 16 << 10;
 
@@ -62,13 +62,13 @@ final class DistributedRead implements TickWaiter {
     this.snapshot = client.getRead().snapshot;
   }
 
-  void start(TickClient ticks) {
+  void start(TimestampClient timestampClient) {
     if (hasOneShard()) {
       sender.sendRead(this, /* firstIndex= */ 0, client.getRead());
     } else if (snapshot != 0) {
       readAt(snapshot);
     } else {
-      ticks.fetchTick(this);
+      timestampClient.fetchTimestamp(this);
     }
   }
 
@@ -86,8 +86,8 @@ final class DistributedRead implements TickWaiter {
   }
 
   @Override
-  public void onTick(long tick) {
-    readAt(tick);
+  public void onTimestamp(long oracleTimestamp) {
+    readAt(oracleTimestamp);
   }
 
   private void readAt(long timestamp) {
@@ -138,7 +138,7 @@ final class DistributedRead implements TickWaiter {
     var nextAttempt = new DistributedRead(sender, client);
     // mutation transaction-stale-retry-limit: replace `snapshot` with `0`
     nextAttempt.expiredSnapshot = snapshot;
-    nextAttempt.start(sender.ticks);
+    nextAttempt.start(sender.timestampClient);
   }
 
   private void receiveRefusal(Response refusal, int firstIndex) {

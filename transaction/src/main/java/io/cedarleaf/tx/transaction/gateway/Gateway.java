@@ -2,30 +2,30 @@ package io.cedarleaf.tx.transaction.gateway;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestValidator;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
-import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
-import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Accepts client requests, forwards them to shard leaders, and answers each by its deadline. */
 public final class Gateway {
-  private final LoopContext context;
-  private final Router router;
-  private final TickClient ticks;
+  private final ProtocolContext context;
+  private final ShardRpcClient rpcClient;
+  private final TimestampClient timestampClient;
   private final ReadSender readSender;
   private final Admission admission;
   private final List<ClientRequest> requests = new ArrayList<>();
@@ -34,12 +34,13 @@ public final class Gateway {
   /** No started request times out before this. */
   private long earliestDeadlineNanos;
 
-  public Gateway(LoopContext context, Router router, TickClient ticks) {
+  public Gateway(
+      ProtocolContext context, ShardRpcClient rpcClient, TimestampClient timestampClient) {
     this.context = context;
-    this.router = router;
-    this.ticks = ticks;
-    this.readSender = new ReadSender(context, router, ticks);
-    this.admission = new Admission(context, router, this::startRequest);
+    this.rpcClient = rpcClient;
+    this.timestampClient = timestampClient;
+    this.readSender = new ReadSender(context, rpcClient, timestampClient);
+    this.admission = new Admission(context, rpcClient, this::startRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
 
@@ -69,7 +70,7 @@ public final class Gateway {
       answerAtOnce(
           request,
           sink,
-          Response.newBuilder().setClusterMap(map).addAllLeaders(router.listMovedLeaders()));
+          Response.newBuilder().setClusterMap(map).addAllLeaders(rpcClient.listMovedLeaders()));
       return;
     }
     admission.addRequest(new ClientRequest(context, this, request, sink));
@@ -90,9 +91,9 @@ public final class Gateway {
       earliestDeadlineNanos = client.deadlineNanos;
     }
     if (client.type == Request.BodyCase.READ) {
-      new DistributedRead(readSender, client).start(ticks);
+      new DistributedRead(readSender, client).start(timestampClient);
     } else {
-      router.startCall(client.shards[0], new ForwardedCall(client));
+      rpcClient.startCall(client.shards[0], new ForwardedCall(client));
     }
   }
 
@@ -132,7 +133,7 @@ public final class Gateway {
     requests.removeLast();
     client.activeIndex = ClientRequest.NOT_ACTIVE;
     client.releaseBody();
-    int leaderId = router.getLeaderId(client.shards[0]);
+    int leaderId = rpcClient.getLeaderId(client.shards[0]);
     if (!context.hasPassed(client.deadlineNanos) && leaderId != context.environment.getNodeId()) {
       response.setLeaderHint(client.shards[0], leaderId);
     }

@@ -2,14 +2,14 @@ package io.cedarleaf.tx.transaction.gateway;
 
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
-import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ReadCallEncoder;
-import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.agrona.collections.Object2ObjectHashMap;
@@ -55,7 +55,7 @@ final class ReadSender {
       }
       encoder
           .wrap(reserveCall(MessageType.READ, read.getCallLength()), TransactionMessage.BODY_OFFSET)
-          .knownTick(ticks.getNewestTick())
+          .knownTimestamp(timestampClient.getNewestTimestamp())
           .timeoutMillis(timeoutMillis);
       read.encodeCall(encoder);
     }
@@ -70,20 +70,20 @@ final class ReadSender {
     }
   }
 
-  final TickClient ticks;
+  final TimestampClient timestampClient;
 
-  private final LoopContext context;
-  private final Router router;
+  private final ProtocolContext context;
+  private final ShardRpcClient rpcClient;
   private final ReadCallEncoder encoder = new ReadCallEncoder();
   private final ArrayDeque<ShardRead> unsentReads = new ArrayDeque<>();
   private final Map<EncodedRead, ShardRead> unsentReadsByContent = new Object2ObjectHashMap<>();
 
   private int[] firstIndexByShard = {};
 
-  ReadSender(LoopContext context, Router router, TickClient ticks) {
+  ReadSender(ProtocolContext context, ShardRpcClient rpcClient, TimestampClient timestampClient) {
     this.context = context;
-    this.router = router;
-    this.ticks = ticks;
+    this.rpcClient = rpcClient;
+    this.timestampClient = timestampClient;
   }
 
   /**
@@ -128,7 +128,7 @@ final class ReadSender {
     while (!unsentReads.isEmpty()) {
       ShardRead first = unsentReads.remove();
       unsentReadsByContent.remove(first.read);
-      router.startCall(first.owner.client.shards[first.firstIndex], first);
+      rpcClient.startCall(first.owner.client.shards[first.firstIndex], first);
     }
   }
 

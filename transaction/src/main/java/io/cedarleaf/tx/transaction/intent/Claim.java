@@ -4,7 +4,7 @@ import com.google.common.collect.ComparisonChain;
 import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,7 @@ public class Claim {
     waiters.add(waiter);
   }
 
-  public void resumeWaiters(LoopContext context) {
+  public void resumeWaiters(ProtocolContext context) {
     if (waiters == null) {
       return;
     }

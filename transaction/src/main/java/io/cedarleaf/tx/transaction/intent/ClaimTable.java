@@ -7,8 +7,8 @@ import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.KeyRange;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
@@ -302,15 +302,15 @@ public final class ClaimTable {
   private void foldCounter(KeyState key) {
     Counter counter = key.counter;
     int minDeltaCount = leadership.context.options.foldDeltaCount();
-    long newestTick = leadership.ticks.getNewestTick();
+    long newestTimestamp = leadership.timestampClient.getNewestTimestamp();
     if (counter == null
-        || newestTick < counter.nextFoldTick
+        || newestTimestamp < counter.nextFoldTimestamp
         || counter.getUnfoldedCount() < minDeltaCount
         || !key.isCompatible(Access.ADD)) {
       return;
     }
-    counter.nextFoldTick = newestTick + FOLD_DELAY;
-    long closedTimestamp = Math.min(leadership.getFloor(), newestTick - FOLD_DELAY);
+    counter.nextFoldTimestamp = newestTimestamp + FOLD_DELAY;
+    long closedTimestamp = Math.min(leadership.getFloor(), newestTimestamp - FOLD_DELAY);
     for (KeyUse use : key.getUses()) {
       if (use.claim instanceof Intent pending) {
         closedTimestamp = Math.min(closedTimestamp, pending.minCommitTimestamp - 1);

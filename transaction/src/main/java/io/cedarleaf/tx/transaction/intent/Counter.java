@@ -37,8 +37,8 @@ public final class Counter {
   private long baseTotal;
   private long baseChecksum;
 
-  /** The earliest tick at which to try the next fold. */
-  long nextFoldTick;
+  /** The earliest oracle timestamp at which to try the next fold. */
+  long nextFoldTimestamp;
 
   /**
    * Starts over with total, the sum of the adds committed so far, of which version is the newest.
@@ -51,7 +51,7 @@ public final class Counter {
     }
     deltaCount = 0;
     foldTimestamp = 0;
-    nextFoldTick = 0;
+    nextFoldTimestamp = 0;
     baseTimestamp = version;
     baseTotal = total;
     baseChecksum = computeChecksum(version, total);
@@ -59,9 +59,9 @@ public final class Counter {
   }
 
   /** Returns whether the counter has had enough recent adds for its history to be worth keeping. */
-  boolean isHot(long newestTick) {
+  boolean isHot(long newestTimestamp) {
     return deltaCount >= HOT_DELTA_COUNT
-        && newestTick < timestamps[deltaCount - HOT_DELTA_COUNT] + HISTORY_INTERVAL;
+        && newestTimestamp < timestamps[deltaCount - HOT_DELTA_COUNT] + HISTORY_INTERVAL;
   }
 
   long getTotal() {

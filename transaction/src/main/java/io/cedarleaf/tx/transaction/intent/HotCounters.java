@@ -22,9 +22,9 @@ public final class HotCounters {
   private HotCounters() {}
 
   /** Returns the slot of such a counter to which intent adds, or {@link Sharding#NO_SLOT}. */
-  public static int findHotSlot(Intent intent, long newestTick) {
+  public static int findHotSlot(Intent intent, long newestTimestamp) {
     for (KeyUse use = intent.firstUse; use != null; use = use.next) {
-      if (use.access == Access.ADD && isHot(use.key, newestTick - WINDOW)) {
+      if (use.access == Access.ADD && isHot(use.key, newestTimestamp - WINDOW)) {
         return use.key.key.getPartitionHash() & (Sharding.SLOT_COUNT - 1);
       }
     }

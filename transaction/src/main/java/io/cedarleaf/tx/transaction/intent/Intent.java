@@ -3,7 +3,7 @@ package io.cedarleaf.tx.transaction.intent;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +111,7 @@ public final class Intent extends Claim implements Proposer {
   }
 
   /** Returns whether this intent has outlasted a failover of its home. */
-  public boolean isStuck(LoopContext context) {
+  public boolean hasExceededMaxAge(ProtocolContext context) {
     return context.hasPassed(createdNanos + STUCK_AGE_NANOS);
   }
 

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.KeyRange;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -126,7 +126,8 @@ public final class KeyCache {
       KeyState state = releasedCounters.remove();
       if (state.referenceCount > 0) {
         state.isQueuedForEviction = false;
-      } else if (state.counter != null && state.counter.isHot(leadership.ticks.getNewestTick())) {
+      } else if (state.counter != null
+          && state.counter.isHot(leadership.timestampClient.getNewestTimestamp())) {
         // The store's index has only the newest total.
         releasedCounters.add(state);
       } else {

@@ -2,7 +2,7 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

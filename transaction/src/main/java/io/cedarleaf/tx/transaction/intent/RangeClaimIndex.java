@@ -2,8 +2,8 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.KeyRange;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

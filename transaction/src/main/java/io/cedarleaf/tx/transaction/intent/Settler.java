@@ -240,7 +240,7 @@ public final class Settler {
     }
     if (!queue.askedIntents.isEmpty()) {
       leadership.context.countEvent(Event.SETTLE_REQUEST);
-      leadership.router.startCall(queue.home, queue);
+      leadership.rpcClient.startCall(queue.home, queue);
     }
   }
 

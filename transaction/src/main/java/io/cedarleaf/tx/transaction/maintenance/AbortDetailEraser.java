@@ -39,7 +39,7 @@ public final class AbortDetailEraser {
     AbortScan scan = leadership.state.abortDetails.getScan();
     if (scan.getFinished()) {
       leadership.store.loadIndexedAborts(
-          leadership.ticks.getNewestTick() - DETAIL_LIFETIME,
+          leadership.timestampClient.getNewestTimestamp() - DETAIL_LIFETIME,
           ERASURE_PAGE_BYTES,
           leadership.guardCallback(this::eraseDetails));
     } else {
@@ -51,7 +51,7 @@ public final class AbortDetailEraser {
   private void indexPage(BackupPage page) {
     AbortScan.Builder step =
         AbortScan.newBuilder()
-            .setTimestamp(leadership.ticks.getNewestTick())
+            .setTimestamp(leadership.timestampClient.getNewestTimestamp())
             .setCursor(page.getCursor())
             .setFinished(page.getCursor().isEmpty());
     for (StoredOutcome outcome : page.getOutcomesList()) {

@@ -14,14 +14,14 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.CursorScope;
+import io.cedarleaf.tx.storage.key.CursorScope;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Pin;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 public final class Maintainer {
   private static final int MAX_PIN_COUNT = 64;
 
-  /** Exceeds the advance of ticks until a shard's report has reached the oracle. */
+  /** Exceeds the advance of timestamps until a shard's report has reached the oracle. */
   private static final long RESTORE_SKIP_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(1));
 
   private final Leadership leadership;
@@ -68,17 +68,21 @@ public final class Maintainer {
     switch (request.getBodyCase()) {
       case DESCRIBE ->
           leadership.confirmLeadership(
-              () -> leadership.ticks.fetchTick(isActive, tick -> describeShard(tick, responder)));
+              () ->
+                  leadership.timestampClient.fetchTimestamp(
+                      isActive, oracleTimestamp -> describeShard(oracleTimestamp, responder)));
       case PIN ->
-          leadership.ticks.fetchTick(
-              isActive, tick -> pinSnapshot(request.getPin(), tick, responder));
+          leadership.timestampClient.fetchTimestamp(
+              isActive,
+              oracleTimestamp -> pinSnapshot(request.getPin(), oracleTimestamp, responder));
       case READ_PAGE -> readPage(request.getReadPage(), responder);
       case RESTORE -> {
         RestoreRequest restore = request.getRestore();
         if (restore.hasBeginSnapshot()) {
           beginRestore(restore, responder);
         } else if (restore.hasFinish()) {
-          leadership.ticks.fetchTick(isActive, tick -> finishRestore(restore, tick, responder));
+          leadership.timestampClient.fetchTimestamp(
+              isActive, oracleTimestamp -> finishRestore(restore, oracleTimestamp, responder));
         } else if (checkPage(restore.getLoad(), responder)) {
           proposeCommand(Command.newBuilder().setRestore(restore), responder);
         }
@@ -91,50 +95,55 @@ public final class Maintainer {
     }
   }
 
-  private void describeShard(long tick, Responder responder) {
+  private void describeShard(long oracleTimestamp, Responder responder) {
     MaintenanceState state = table.getState();
     // mutation transaction-restore-residue: replace `state.getRestoring()` with `false`
     boolean hasSourceResidue =
         state.getRestoring()
-            && Timestamps.getResidue(tick) == Timestamps.getResidue(state.getBackupSnapshot());
-    if (tick > state.getBackupSnapshot() && !hasSourceResidue) {
+            && Timestamps.getResidue(oracleTimestamp)
+                == Timestamps.getResidue(state.getBackupSnapshot());
+    if (oracleTimestamp > state.getBackupSnapshot() && !hasSourceResidue) {
       responder.sendResponse(
-          Response.newBuilder().setMaintenanceState(state.toBuilder().setTick(tick)).build());
+          Response.newBuilder()
+              .setMaintenanceState(state.toBuilder().setOracleTimestamp(oracleTimestamp))
+              .build());
       return;
     }
-    // The oracle issues a tick only below its replicated ceiling, so the first tick above the
+    // The oracle issues a timestamp only below its replicated ceiling, so the first timestamp above
+    // the
     // backup's snapshot proves that no later one will be below it. It adopts the residue of a used
-    // timestamp that is above its ticks.
-    leadership.ticks.reportUsedTimestamp(
-        Timestamps.findTickAbove(
-            Math.max(tick, state.getBackupSnapshot()) + RESTORE_SKIP_INTERVAL,
-            Timestamps.getResidue(tick) + (hasSourceResidue ? 1 : 0)));
+    // timestamp that is above its oracle timestamps.
+    leadership.timestampClient.reportUsedTimestamp(
+        Timestamps.findOracleTimestampAbove(
+            Math.max(oracleTimestamp, state.getBackupSnapshot()) + RESTORE_SKIP_INTERVAL,
+            Timestamps.getResidue(oracleTimestamp) + (hasSourceResidue ? 1 : 0)));
     leadership.sendRefusal(
         responder,
         RefusalCode.UNAVAILABLE,
         "the timestamp oracle has not passed the backup's snapshot yet");
   }
 
-  private void pinSnapshot(PinRequest request, long tick, Responder responder) {
+  private void pinSnapshot(PinRequest request, long oracleTimestamp, Responder responder) {
     TransactionId id = request.getPinId();
     if (table.isRestoring()) {
       leadership.sendRefusal(responder, RefusalCode.INVALID_ARGUMENT, describeRestore());
-    } else if (request.getSnapshot() > tick) {
+    } else if (request.getSnapshot() > oracleTimestamp) {
       leadership.sendRefusal(
           responder,
           RefusalCode.INVALID_ARGUMENT,
-          "snapshot %d is above the newest timestamp, %d".formatted(request.getSnapshot(), tick));
+          "snapshot %d is above the newest timestamp, %d"
+              .formatted(request.getSnapshot(), oracleTimestamp));
     } else if (table.pins.get(id) == null && table.pins.size() >= MAX_PIN_COUNT) {
       leadership.sendRefusal(
           responder,
           RefusalCode.LIMIT_EXCEEDED,
           "shard %d has reached its limit of %d pins".formatted(leadership.shard, MAX_PIN_COUNT));
     } else {
-      proposePin(request, tick, responder);
+      proposePin(request, oracleTimestamp, responder);
     }
   }
 
-  private void proposePin(PinRequest request, long tick, Responder responder) {
+  private void proposePin(PinRequest request, long oracleTimestamp, Responder responder) {
     // Every commit record and intent at or below the snapshot now precedes the pin in the log.
     // mutation transaction-backup-floor: delete statement
     leadership.raiseFloor(request.getSnapshot());
@@ -146,7 +155,7 @@ public final class Maintainer {
         Pin.newBuilder()
             .setId(request.getPinId())
             .setSnapshot(request.getSnapshot())
-            .setExpiryHorizon(releases ? 0 : tick + Timestamps.toInterval(delay));
+            .setExpiryHorizon(releases ? 0 : oracleTimestamp + Timestamps.toInterval(delay));
     leadership.proposals.propose(
         Command.newBuilder().setPin(pin),
         _ -> {
@@ -238,16 +247,16 @@ public final class Maintainer {
     }
   }
 
-  private void finishRestore(RestoreRequest request, long tick, Responder responder) {
+  private void finishRestore(RestoreRequest request, long oracleTimestamp, Responder responder) {
     long horizon = request.getFinish().getHorizon();
-    if (horizon > tick || horizon <= table.getState().getBackupSnapshot()) {
+    if (horizon > oracleTimestamp || horizon <= table.getState().getBackupSnapshot()) {
       leadership.sendRefusal(
           responder,
           RefusalCode.INVALID_ARGUMENT,
-          "horizon is %d; expected a tick from describe".formatted(horizon));
+          "horizon is %d; expected an oracle timestamp from describe".formatted(horizon));
       return;
     }
-    leadership.raiseFloor(tick);
+    leadership.raiseFloor(oracleTimestamp);
     proposeCommand(Command.newBuilder().setRestore(request), responder);
   }
 
@@ -260,7 +269,7 @@ public final class Maintainer {
       return false;
     }
     long snapshot = table.getState().getBackupSnapshot();
-    LoopContext context = leadership.context;
+    ProtocolContext context = leadership.context;
     boolean valid = true;
     for (KeyRecord keyRecord : page.getRecordsList()) {
       valid &=

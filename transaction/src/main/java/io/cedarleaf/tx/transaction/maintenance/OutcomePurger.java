@@ -89,7 +89,7 @@ public final class OutcomePurger {
     // The horizon cannot be lowered again, so one clock that runs ahead must not raise it.
     long nowMicros =
         Math.min(
-            Timestamps.toEpochMicros(leadership.ticks.getNewestTick()),
+            Timestamps.toEpochMicros(leadership.timestampClient.getNewestTimestamp()),
             leadership.context.environment.getEpochMicros());
     long retentionMillis = SECONDS.toMillis(state.getRetentionSeconds());
     long horizonMillis = MICROSECONDS.toMillis(nowMicros) - retentionMillis;
@@ -104,9 +104,11 @@ public final class OutcomePurger {
   static long computeMaxPurgedTimestamp(Leadership leadership) {
     long retentionMicros =
         SECONDS.toMicros(leadership.state.maintenance.getState().getRetentionSeconds());
-    // Those times follow the ticks, which can be far ahead of the wall clock.
-    long micros = leadership.ticks.getNewestTick() / Timestamps.TICK_SPACING - retentionMicros;
-    return retentionMicros == 0 || micros < 0 ? 0 : (micros + 1) * Timestamps.TICK_SPACING - 1;
+    // Those times follow the oracle timestamps, which can be far ahead of the wall clock.
+    long micros =
+        leadership.timestampClient.getNewestTimestamp() / Timestamps.ORACLE_SPACING
+            - retentionMicros;
+    return retentionMicros == 0 || micros < 0 ? 0 : (micros + 1) * Timestamps.ORACLE_SPACING - 1;
   }
 
   private long getFinalTimestamp(StoredOutcome outcome) {
@@ -126,7 +128,7 @@ public final class OutcomePurger {
         if (getFinalTimestamp(outcome) <= passMaxTimestamp) {
           purge.addIds(outcome.getId());
         } else if (getFinalTimestamp(outcome) == AbortDetailTable.UNKNOWN_TIMESTAMP) {
-          purge.setDefaultAbortTimestamp(leadership.ticks.getNewestTick());
+          purge.setDefaultAbortTimestamp(leadership.timestampClient.getNewestTimestamp());
         }
       } else if (outcome.getId().getHigh() >>> 16 >= passHorizonMillis) {
         // IDs are ordered by the 48 bits that hold a creation time.

@@ -64,7 +64,7 @@ final class OrphanCollector {
     // mutation transaction-orphan-round: delete `&& roundNumber == askedRoundNumber`
     idsByHome.forEach(
         (home, ids) ->
-            leadership.router.call(
+            leadership.rpcClient.call(
                 home,
                 Call.newBuilder().setFindOrphanedIntents(ids).build(),
                 () -> leadership.isActive() && roundNumber == askedRoundNumber,

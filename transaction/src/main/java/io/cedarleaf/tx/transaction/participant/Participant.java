@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class Participant {
   private final Validator validator;
   private final Leadership leadership;
-  private final IntentQuota quota;
+  private final LeaderIntentLimit quota;
   private final OrphanCollector orphans;
   private final ValidateCallDecoder validateCall = new ValidateCallDecoder();
   private final ValidationRequest receivedRequest = new ValidationRequest();
@@ -47,7 +47,7 @@ public final class Participant {
   /** Validations that have neither made an intent nor reported a failure. */
   private final IdTable<RemoteValidation> validations = new IdTable<>();
 
-  public Participant(Validator validator, IntentQuota quota) {
+  public Participant(Validator validator, LeaderIntentLimit quota) {
     this.quota = quota;
     this.validator = validator;
     this.leadership = validator.leadership;
@@ -89,7 +89,7 @@ public final class Participant {
       passed = true;
       finish();
       // A recent minimum lets counters fold past the intent.
-      leadership.raiseFloor(leadership.ticks.getNewestTick());
+      leadership.raiseFloor(leadership.timestampClient.getNewestTimestamp());
       long minTimestamp = leadership.getFloor() + 1;
       Intent intent =
           validator.claims.addIntent(
@@ -209,7 +209,7 @@ public final class Participant {
         .wrap(buffer, TransactionMessage.BODY_OFFSET)
         .minCommitTimestamp(reportMinTimestamp(intent))
         .logIndex(intent.logIndex)
-        .hotSlot(HotCounters.findHotSlot(intent, leadership.ticks.getNewestTick()))
+        .hotSlot(HotCounters.findHotSlot(intent, leadership.timestampClient.getNewestTimestamp()))
         .watermark(validator.claims.getWatermark(intent.homeShard));
     validatedReply
         .flags()
@@ -221,7 +221,7 @@ public final class Participant {
   /** Reads have passed over an unreported intent, so it must commit above the present floor. */
   private long reportMinTimestamp(Intent intent) {
     // A recent floor spares older reads from waiting for the intent.
-    leadership.raiseFloor(leadership.ticks.getNewestTick());
+    leadership.raiseFloor(leadership.timestampClient.getNewestTimestamp());
     if (intent.unreported) {
       intent.uncommittedSequence = validator.settler.allocateSequence();
     }
@@ -386,7 +386,7 @@ public final class Participant {
   public void failStalledValidations() {
     for (RemoteValidation running : validations.copyValues()) {
       if (running.validation != null
-          && leadership.router.messenger.remoteCalls.isCounted(running.responder)) {
+          && leadership.rpcClient.messenger.remoteCalls.isCounted(running.responder)) {
         running.validation.failIfStalled();
       }
     }

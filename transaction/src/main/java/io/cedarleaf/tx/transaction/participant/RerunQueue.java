@@ -20,8 +20,8 @@ import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.Waiter;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.Comparator;
@@ -62,8 +62,8 @@ public final class RerunQueue {
   /** Bounds each sample, so that one stall does not make the key look slow. */
   private static final long MAX_TURN_NANOS = 400_000_000;
 
-  /** How far the ticks of a rerun's home may be ahead of those of this busy shard. */
-  private static final long MAX_PRIORITY_LEAD = Timestamps.toInterval(Timestamps.MAX_TICK_LEAD);
+  /** How far the oracle timestamps of a rerun's home may be ahead of those of this busy shard. */
+  private static final long MAX_PRIORITY_LEAD = Timestamps.toInterval(Timestamps.MAX_ORACLE_LEAD);
 
   private static final int MEAN_SAMPLE_COUNT = 32;
 
@@ -252,7 +252,7 @@ public final class RerunQueue {
     }
     KeyQueue queue = queues.computeIfAbsent(key, KeyQueue::new);
     // The home refuses a priority from the future only later, and it would admit every rerun.
-    if (request.priority <= leadership.ticks.getNewestTick() + MAX_PRIORITY_LEAD) {
+    if (request.priority <= leadership.timestampClient.getNewestTimestamp() + MAX_PRIORITY_LEAD) {
       queue.admittedPriority = Math.max(queue.admittedPriority, request.priority);
     }
     queue.reruns.add(
@@ -322,7 +322,7 @@ public final class RerunQueue {
   }
 
   public void tick() {
-    LoopContext context = leadership.context;
+    ProtocolContext context = leadership.context;
     for (KeyQueue queue : queues.values()) {
       if (queue.reservation != null && context.hasPassed(queue.reservationDeadlineNanos)) {
         queue.expireReservation(queue.reservation);

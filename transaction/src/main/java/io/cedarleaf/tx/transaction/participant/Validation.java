@@ -14,7 +14,7 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Intent;
@@ -128,7 +128,7 @@ public final class Validation implements Waiter {
   /** Fails this validation if it waits for an intent whose home is unresponsive. */
   public void failIfStalled() {
     Intent intent = awaitedIntent;
-    if (intent == null || !isActive() || !leadership.router.isUnresponsive(intent.homeShard)) {
+    if (intent == null || !isActive() || !leadership.rpcClient.isUnresponsive(intent.homeShard)) {
       return;
     }
     finishValidation();
@@ -281,7 +281,8 @@ public final class Validation implements Waiter {
     }
     List<RangeCheck> checks = null;
     for (StepReader step = readSteps(); step.next(); ) {
-      // Staging has checked its step, or preceded the release that gave ticks their residue.
+      // Staging has checked its step, or preceded the release that gave oracle timestamps their
+      // residue.
       long snapshot = step.getConditionSnapshot();
       if (snapshot != Steps.NO_SNAPSHOT
           && leadership.isForeignSnapshot(snapshot)
@@ -418,7 +419,7 @@ public final class Validation implements Waiter {
         // The validation will wait for that intent alone, and a range may have thousands.
         if (!blockers.isEmpty()
             && blockers.getLast() instanceof Intent intent
-            && intent.isStuck(leadership.context)) {
+            && intent.hasExceededMaxAge(leadership.context)) {
           return;
         }
       }
@@ -471,7 +472,7 @@ public final class Validation implements Waiter {
       return;
     }
     for (Claim blocker : blockers) {
-      if (blocker instanceof Intent intent && intent.isStuck(leadership.context)) {
+      if (blocker instanceof Intent intent && intent.hasExceededMaxAge(leadership.context)) {
         // Its home may be down for long, and adds to the key must continue meanwhile.
         releaseClaim();
         validator.settler.settleForWriter(intent, isOlderThan(intent));

@@ -2,8 +2,8 @@ package io.cedarleaf.tx.transaction.read;
 
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.storage.CursorScope;
-import io.cedarleaf.tx.storage.KeyRange;
+import io.cedarleaf.tx.storage.key.CursorScope;
+import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.transaction.intent.RangeIndex;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import org.jspecify.annotations.Nullable;

@@ -12,13 +12,13 @@ import java.time.Duration;
  * journal/read-ceiling.md.
  */
 public final class ReadCeiling {
-  /** How far a proposed ceiling is above the newest tick. */
+  /** How far a proposed ceiling is above the newest oracle timestamp. */
   public static final long INTERVAL = Timestamps.toInterval(Duration.ofMillis(200));
 
   private final Leadership leadership;
 
-  /** This replica still led at some moment after it learned of this tick. */
-  private long confirmedTick;
+  /** This replica still led at some moment after it learned of this oracle timestamp. */
+  private long confirmedTimestamp;
 
   private long highestSnapshot;
   private boolean proposed;
@@ -37,7 +37,8 @@ public final class ReadCeiling {
         && leadership.state.getReadCeiling() - snapshot < INTERVAL / 2) {
       proposed = true;
       leadership.proposals.proposeLazily(
-          Command.newBuilder().setRaiseReadCeiling(leadership.ticks.getNewestTick() + INTERVAL),
+          Command.newBuilder()
+              .setRaiseReadCeiling(leadership.timestampClient.getNewestTimestamp() + INTERVAL),
           _ -> proposed = false);
     }
     highestSnapshot = snapshot;
@@ -45,22 +46,23 @@ public final class ReadCeiling {
 
   boolean coversSnapshot(long snapshot) {
     // mutation transaction-ceiling-applied: replace `snapshot` with `proposed || snapshot`
-    // mutation transaction-read-confirmation-order: replace statement with `return confirmedTick >
+    // mutation transaction-read-confirmation-order: replace statement with `return
+    // confirmedTimestamp >
     // 0;`
     // mutation transaction-read-confirmation: replace statement with `return true;`
-    return snapshot <= Math.max(confirmedTick, leadership.state.getReadCeiling());
+    return snapshot <= Math.max(confirmedTimestamp, leadership.state.getReadCeiling());
   }
 
   /**
-   * Calls back once every snapshot up to the newest tick is covered. A later leader's floor is a
-   * tick that it fetches after this confirmation.
+   * Calls back once every snapshot up to the newest oracle timestamp is covered. A later leader's
+   * floor is an oracle timestamp that it fetches after this confirmation.
    */
-  void confirmNewestTick(Runnable callback) {
+  void confirmNewestTimestamp(Runnable callback) {
     leadership.context.countEvent(Event.READ_ABOVE_CEILING);
-    long newestTick = leadership.ticks.getNewestTick();
+    long newestTimestamp = leadership.timestampClient.getNewestTimestamp();
     leadership.confirmLeadership(
         () -> {
-          confirmedTick = Math.max(confirmedTick, newestTick);
+          confirmedTimestamp = Math.max(confirmedTimestamp, newestTimestamp);
           callback.run();
         });
   }

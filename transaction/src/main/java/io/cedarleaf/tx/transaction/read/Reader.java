@@ -47,7 +47,7 @@ public final class Reader {
     ReadCallDecoder call =
         scratch.call.wrap(
             message.getBuffer(), message.getBodyOffset(), ReadCallDecoder.BLOCK_LENGTH, 0);
-    leadership.ticks.learnTick(call.knownTick());
+    leadership.timestampClient.learnTimestamp(call.knownTimestamp());
     new KeyRead(this, EncodedRead.decodeCall(call), call.timeoutMillis(), responder).start();
   }
 

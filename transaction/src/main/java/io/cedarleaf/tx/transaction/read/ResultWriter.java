@@ -14,9 +14,9 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.raft.memory.ScratchBuffer;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ValueSlice;
-import io.cedarleaf.tx.storage.index.CachedRow;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.shard.CachedRow;
+import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.transaction.runtime.WireWriter;
 import org.agrona.DirectBuffer;
 

@@ -14,13 +14,13 @@ import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ResultPacer;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import io.cedarleaf.tx.transaction.timestamp.TickWaiter;
+import io.cedarleaf.tx.transaction.timestamp.TimestampWaiter;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One read or scan on a shard leader, up to the moment when nothing can change its snapshot. */
-abstract class SnapshotRead implements TickWaiter {
+abstract class SnapshotRead implements TimestampWaiter {
   final Reader reader;
   final Leadership leadership;
   private final Responder responder;
@@ -93,24 +93,24 @@ abstract class SnapshotRead implements TickWaiter {
     String cursorError = findCursorError();
     if (cursorError != null) {
       leadership.sendRefusal(responder, RefusalCode.INVALID_ARGUMENT, cursorError);
-    } else if (snapshot > 0 && snapshot <= leadership.ticks.getNewestTick()) {
+    } else if (snapshot > 0 && snapshot <= leadership.timestampClient.getNewestTimestamp()) {
       startAt(snapshot);
     } else {
-      leadership.ticks.fetchTick(this);
+      leadership.timestampClient.fetchTimestamp(this);
     }
   }
 
   @Override
-  public final void onTick(long tick) {
-    // mutation transaction-future-snapshot: delete `&& snapshot <= tick`
-    if (snapshot >= 0 && snapshot <= tick) {
-      startAt(snapshot == 0 ? tick : snapshot);
+  public final void onTimestamp(long oracleTimestamp) {
+    // mutation transaction-future-snapshot: delete `&& snapshot <= oracleTimestamp`
+    if (snapshot >= 0 && snapshot <= oracleTimestamp) {
+      startAt(snapshot == 0 ? oracleTimestamp : snapshot);
     } else {
       // Commits could still land below such a snapshot.
       leadership.sendRefusal(
           responder,
           RefusalCode.INVALID_ARGUMENT,
-          Messages.describeUnissuedTimestamp("snapshot", snapshot, tick));
+          Messages.describeUnissuedTimestamp("snapshot", snapshot, oracleTimestamp));
     }
   }
 
@@ -147,7 +147,7 @@ abstract class SnapshotRead implements TickWaiter {
     if (reader.ceiling.coversSnapshot(snapshot)) {
       removeBlocker();
     } else {
-      reader.ceiling.confirmNewestTick(this::removeBlocker);
+      reader.ceiling.confirmNewestTimestamp(this::removeBlocker);
     }
   }
 

@@ -22,8 +22,8 @@ import io.cedarleaf.tx.transaction.sbe.RelayReplyDecoder;
 import io.cedarleaf.tx.transaction.sbe.ResolveCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.SettleCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.SettledReplyDecoder;
-import io.cedarleaf.tx.transaction.sbe.TickCallDecoder;
-import io.cedarleaf.tx.transaction.sbe.TickReplyDecoder;
+import io.cedarleaf.tx.transaction.sbe.TimestampCallDecoder;
+import io.cedarleaf.tx.transaction.sbe.TimestampReplyDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidatedReplyDecoder;
 import org.agrona.DirectBuffer;
@@ -44,14 +44,14 @@ public final class MessageStructure {
     checkHeader(message, shardMap);
     int endOffset =
         switch (message.getType()) {
-          case GET_TICK, RELAY_TICK -> OFFSET + TickCallDecoder.BLOCK_LENGTH;
-          case RELAYED_TICK -> OFFSET + RelayReplyDecoder.BLOCK_LENGTH;
+          case GET_TIMESTAMP, RELAY_TIMESTAMP -> OFFSET + TimestampCallDecoder.BLOCK_LENGTH;
+          case RELAYED_TIMESTAMP -> OFFSET + RelayReplyDecoder.BLOCK_LENGTH;
           case RESOLVE -> OFFSET + ResolveCallDecoder.BLOCK_LENGTH;
           case COMMITTED -> OFFSET + CommittedReplyDecoder.BLOCK_LENGTH;
           case VALIDATED -> OFFSET + ValidatedReplyDecoder.BLOCK_LENGTH;
-          case TICK ->
-              new TickReplyDecoder()
-                  .wrap(buffer, OFFSET, TickReplyDecoder.BLOCK_LENGTH, 0)
+          case TIMESTAMP ->
+              new TimestampReplyDecoder()
+                  .wrap(buffer, OFFSET, TimestampReplyDecoder.BLOCK_LENGTH, 0)
                   .sbeSkip()
                   .limit();
           case READ -> skipRead(buffer);
@@ -91,8 +91,8 @@ public final class MessageStructure {
     boolean isCall = message.getCallerLoopIndex() >= 0;
     boolean isValid =
         switch (message.getType()) {
-          case GET_TICK, RELAY_TICK -> isCall && group == metadataGroup;
-          case TICK, RELAYED_TICK -> message.isReply() && group == metadataGroup;
+          case GET_TIMESTAMP, RELAY_TIMESTAMP -> isCall && group == metadataGroup;
+          case TIMESTAMP, RELAYED_TIMESTAMP -> message.isReply() && group == metadataGroup;
           case CALL, READ, COMMIT, VALIDATE, SETTLE, RESOLVE -> isCall && isShard;
           case READ_RESULT, COMMITTED, VALIDATED, SETTLED -> message.isReply() && isShard;
           case REPLY -> message.isReply() && (isShard || group == metadataGroup);

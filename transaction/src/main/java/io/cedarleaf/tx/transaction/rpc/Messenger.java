@@ -4,7 +4,7 @@ import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.runtime.Environment;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.sbe.CallHeaderEncoder;
 import io.cedarleaf.tx.transaction.sbe.CommitCallEncoder;
 import io.cedarleaf.tx.transaction.sbe.CommittedReplyEncoder;
@@ -25,7 +25,7 @@ public final class Messenger {
   final CallFence fence = new CallFence();
   public final RemoteCallLimit remoteCalls;
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final Environment environment;
   private final Consumer<TransactionMessage> localReceiver;
   private final CallHeaderEncoder header = new CallHeaderEncoder();
@@ -35,7 +35,7 @@ public final class Messenger {
   private final MutableDirectBuffer localHeader =
       new UnsafeBuffer(new byte[TransactionMessage.BODY_OFFSET + CommitCallEncoder.BLOCK_LENGTH]);
 
-  public Messenger(LoopContext context, Consumer<TransactionMessage> localReceiver) {
+  public Messenger(ProtocolContext context, Consumer<TransactionMessage> localReceiver) {
     this.context = context;
     this.environment = context.environment;
     this.localReceiver = localReceiver;

@@ -8,8 +8,8 @@ import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call to a shard's leader, which a {@link Router} sends until it has a reply. The object may be
- * started again after its reply or its cancellation.
+ * A call to a shard's leader, which a {@link ShardRpcClient} sends until it has a reply. The object
+ * may be started again after its reply or its cancellation.
  */
 public abstract class PendingCall {
   static final int NOT_SENT = -1;
@@ -31,7 +31,7 @@ public abstract class PendingCall {
   /** When a reply is expected at the latest. Resends do not change it. */
   long dueNanos;
 
-  /** Returns false once the reply is of no use. The router then drops the call. */
+  /** Returns false once the reply is of no use. The RPC client then drops the call. */
   protected abstract boolean isActive();
 
   /** Encodes the call for one send, with one of the methods below. */

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.rpc;
 
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
@@ -13,8 +13,8 @@ import java.util.function.BiPredicate;
  * Bounds the large calls from other nodes that the leaders of one loop hold. Only its entry node
  * charges a request to a memory budget, and any number of those may name one shard.
  *
- * <p>A call without room is dropped, and its {@link Router} resends it. A refusal could be wrong,
- * since an earlier copy of the call may have taken effect.
+ * <p>A call without room is dropped, and its {@link ShardRpcClient} resends it. A refusal could be
+ * wrong, since an earlier copy of the call may have taken effect.
  *
  * <p>The limits are apart from the memory budget, and homes have one of their own. Otherwise two
  * nodes could fill their memory with requests that each wait for a call to the other.
@@ -46,13 +46,13 @@ public final class RemoteCallLimit {
     }
   }
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final Map<CallKey, Charge> chargesByCall = new HashMap<>();
   private long homeBytes;
   private long participantBytes;
   private long contentionEndNanos;
 
-  RemoteCallLimit(LoopContext context) {
+  RemoteCallLimit(ProtocolContext context) {
     this.context = context;
     this.contentionEndNanos = context.getNowNanos();
   }

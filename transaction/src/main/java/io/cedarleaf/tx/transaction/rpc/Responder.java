@@ -6,7 +6,9 @@ import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import org.agrona.MutableDirectBuffer;
 
-/** Sends the reply to one call. A call that gets no reply is resent by its {@link Router}. */
+/**
+ * Sends the reply to one call. A call that gets no reply is resent by its {@link ShardRpcClient}.
+ */
 public record Responder(
     Messenger messenger,
     int nodeId,

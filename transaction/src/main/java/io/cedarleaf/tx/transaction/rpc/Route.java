@@ -2,7 +2,10 @@ package io.cedarleaf.tx.transaction.rpc;
 
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link Router} knows of one shard's leader, and the pending calls to it, oldest first. */
+/**
+ * What a {@link ShardRpcClient} knows of one shard's leader, and the pending calls to it, oldest
+ * first.
+ */
 final class Route {
   /** Longer than a failover. */
   private static final long MIN_OUTAGE_NANOS = 2_000_000_000;

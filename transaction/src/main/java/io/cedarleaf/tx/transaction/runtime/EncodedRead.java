@@ -7,7 +7,7 @@ import io.cedarleaf.tx.api.wire.KeyView;
 import io.cedarleaf.tx.api.wire.ReadView;
 import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.raft.ProtoBuffers;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ReadCallEncoder;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
 import io.cedarleaf.tx.raft.memory.BufferPool;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import org.agrona.MutableDirectBuffer;
 
 /** The clock and network of one event loop. */

@@ -60,10 +60,14 @@ public final class Messages {
     return "partition=\"%s\" item=\"%s\"".formatted(key.getPartition(), key.getItem());
   }
 
-  /** Describes a timestamp from a client that is above tick, which was fetched for its request. */
-  public static String describeUnissuedTimestamp(String name, long timestamp, long tick) {
+  /**
+   * Describes a timestamp from a client that is above oracleTimestamp, which was fetched for its
+   * request.
+   */
+  public static String describeUnissuedTimestamp(
+      String name, long timestamp, long oracleTimestamp) {
     return "%s %d was not issued by this cluster; the newest timestamp is %d"
-        .formatted(name, timestamp, tick);
+        .formatted(name, timestamp, oracleTimestamp);
   }
 
   public static Response createStepMissing(int stepIndex) {

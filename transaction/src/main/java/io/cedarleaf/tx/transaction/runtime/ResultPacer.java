@@ -2,7 +2,7 @@ package io.cedarleaf.tx.transaction.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 

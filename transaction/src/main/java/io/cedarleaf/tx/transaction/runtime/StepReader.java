@@ -9,9 +9,9 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferViews;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.KeyRange;
-import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
+import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.StepRecordDecoder;
 import org.agrona.DirectBuffer;
 

@@ -7,7 +7,7 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.wire.ByteRange;
 import io.cedarleaf.tx.api.wire.StepView;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.transaction.sbe.StepRecordEncoder;
 import org.agrona.DirectBuffer;

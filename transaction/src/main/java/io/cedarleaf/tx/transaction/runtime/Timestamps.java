@@ -5,17 +5,18 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.time.Duration;
 
 /**
- * The timestamp format. A tick is microseconds since 2025 times {@link #TICK_SPACING}, and a commit
- * timestamp is a tick plus an offset below that spacing. The microseconds of a cluster's ticks all
- * have one residue modulo {@link #RESIDUE_COUNT}, which tells them from those of a backup's source.
+ * The timestamp format. An oracle timestamp is microseconds since 2025 times {@link
+ * #ORACLE_SPACING}, and a commit timestamp is an oracle timestamp plus an offset below that
+ * spacing. The microseconds of a cluster's oracle timestamps all have one residue modulo {@link
+ * #RESIDUE_COUNT}, which tells them from those of a backup's source.
  */
 public final class Timestamps {
-  public static final long TICK_SPACING = 4096;
+  public static final long ORACLE_SPACING = 4096;
 
   public static final int RESIDUE_COUNT = 16;
 
-  /** How far the oracle's ceiling, and so any tick, can be ahead of the oracle's clock. */
-  public static final Duration MAX_TICK_LEAD = Duration.ofSeconds(2);
+  /** How far the oracle's ceiling, and so any timestamp, can be ahead of the oracle's clock. */
+  public static final Duration MAX_ORACLE_LEAD = Duration.ofSeconds(2);
 
   /** The oracle's clock gains at most this fraction on the monotonic clock. */
   public static final int GAIN_DIVISOR = 100;
@@ -23,27 +24,27 @@ public final class Timestamps {
   private static final long ORIGIN_EPOCH_MICROS = 1_735_689_600_000_000L;
 
   /** Leaves half of the range to a cluster whose first leader had a clock far in the future. */
-  private static final long MAX_WALL_MICROS = Long.MAX_VALUE / TICK_SPACING / 2;
+  private static final long MAX_WALL_MICROS = Long.MAX_VALUE / ORACLE_SPACING / 2;
 
   private Timestamps() {}
 
-  /** Returns the microseconds of the tick that corresponds to a wall clock reading. */
-  public static long toTickMicros(long epochMicros) {
+  /** Returns the microseconds of the oracle timestamp that corresponds to a wall clock reading. */
+  public static long toOracleMicros(long epochMicros) {
     return Math.clamp(epochMicros - ORIGIN_EPOCH_MICROS, 1, MAX_WALL_MICROS);
   }
 
-  public static long toEpochMicros(long tick) {
-    return tick / TICK_SPACING + ORIGIN_EPOCH_MICROS;
+  public static long toEpochMicros(long oracleTimestamp) {
+    return oracleTimestamp / ORACLE_SPACING + ORIGIN_EPOCH_MICROS;
   }
 
   public static int getResidue(long timestamp) {
-    return (int) (timestamp / TICK_SPACING % RESIDUE_COUNT);
+    return (int) (timestamp / ORACLE_SPACING % RESIDUE_COUNT);
   }
 
-  /** Returns the lowest tick above timestamp that has the given residue. */
-  public static long findTickAbove(long timestamp, int residue) {
-    long micros = timestamp / TICK_SPACING + 1;
-    return (micros + Math.floorMod(residue - micros, RESIDUE_COUNT)) * TICK_SPACING;
+  /** Returns the lowest oracle timestamp above timestamp that has the given residue. */
+  public static long findOracleTimestampAbove(long timestamp, int residue) {
+    long micros = timestamp / ORACLE_SPACING + 1;
+    return (micros + Math.floorMod(residue - micros, RESIDUE_COUNT)) * ORACLE_SPACING;
   }
 
   /** Returns timestamp or its successor: the odd one if hasDeletion, else the even one. */
@@ -56,13 +57,13 @@ public final class Timestamps {
     return commitTimestamp % 2 == 1;
   }
 
-  /** Returns the most that ticks can advance while duration passes. */
+  /** Returns the most that oracle timestamps can advance while duration passes. */
   public static Duration addMargin(Duration duration) {
-    return duration.plus(duration.dividedBy(GAIN_DIVISOR)).plus(MAX_TICK_LEAD);
+    return duration.plus(duration.dividedBy(GAIN_DIVISOR)).plus(MAX_ORACLE_LEAD);
   }
 
   /** Returns the difference between two timestamps that are duration apart. */
   public static long toInterval(Duration duration) {
-    return MICROSECONDS.convert(duration) * TICK_SPACING;
+    return MICROSECONDS.convert(duration) * ORACLE_SPACING;
   }
 }

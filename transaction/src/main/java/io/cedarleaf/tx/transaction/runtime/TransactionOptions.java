@@ -5,20 +5,20 @@ import java.time.Duration;
 /**
  * Settings of the transaction protocol on one event loop.
  *
- * @param snapshotLifetime how far ticks advance before a snapshot expires
+ * @param snapshotLifetime how far timestamps advance before a snapshot expires
  * @param maxRequestCount client requests waiting or in progress, beyond which new ones get
  *     OVERLOADED
  * @param maxRequestBytes the total size of those requests
  * @param foldDeltaCount adds to a counter between folds
- * @param maxDirectTickNodeCount the largest cluster in which every node asks the oracle for ticks
- *     itself; in a larger one most nodes ask a relay
+ * @param maxDirectTimestampNodeCount the largest cluster in which every node asks the oracle for
+ *     timestamps itself; in a larger one most nodes ask a relay
  */
 public record TransactionOptions(
     Duration snapshotLifetime,
     int maxRequestCount,
     long maxRequestBytes,
     int foldDeltaCount,
-    int maxDirectTickNodeCount) {
+    int maxDirectTimestampNodeCount) {
   public static final TransactionOptions DEFAULT =
       new TransactionOptions(
           Timestamps.addMargin(Duration.ofSeconds(60)), 65_536, 256 << 20, 128, 12);

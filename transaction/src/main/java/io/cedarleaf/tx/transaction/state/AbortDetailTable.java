@@ -2,9 +2,9 @@ package io.cedarleaf.tx.transaction.state;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.proto.AbortScan;
 import io.cedarleaf.tx.transaction.proto.DetailErasure;
 import io.cedarleaf.tx.transaction.runtime.Protos;

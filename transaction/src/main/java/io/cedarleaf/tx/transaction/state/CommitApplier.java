@@ -5,8 +5,8 @@ import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.shard.ShardStore;
 
 /** Turns the effects of committed transactions into rows, on their home and on participants. */
 final class CommitApplier {

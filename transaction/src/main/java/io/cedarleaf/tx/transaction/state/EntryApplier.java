@@ -5,7 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferViews;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.sbe.CommandHeaderDecoder;
 import io.cedarleaf.tx.transaction.sbe.CommandType;

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import java.util.function.Consumer;
 
 /**

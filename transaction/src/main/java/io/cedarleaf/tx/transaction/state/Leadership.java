@@ -8,16 +8,16 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.rpc.Responder;
-import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
-import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership {
   public final int shard;
   public final long term;
-  public final LoopContext context;
-  public final Router router;
-  public final TickClient ticks;
+  public final ProtocolContext context;
+  public final ShardRpcClient rpcClient;
+  public final TimestampClient timestampClient;
   public final ReplicatedLog log;
   public final ShardStore store;
   public final ShardState state;
@@ -52,17 +52,17 @@ public final class Leadership {
   public Leadership(
       int shard,
       long term,
-      LoopContext context,
-      Router router,
-      TickClient ticks,
+      ProtocolContext context,
+      ShardRpcClient rpcClient,
+      TimestampClient timestampClient,
       ReplicatedLog log,
       ShardStore store,
       ShardState state) {
     this.shard = shard;
     this.term = term;
     this.context = context;
-    this.router = router;
-    this.ticks = ticks;
+    this.rpcClient = rpcClient;
+    this.timestampClient = timestampClient;
     this.log = log;
     this.store = store;
     this.state = state;
@@ -236,15 +236,20 @@ public final class Leadership {
         .build();
   }
 
-  /** Returns whether the residue of the ticks shows that another cluster has issued snapshot. */
+  /**
+   * Returns whether the residue of the oracle timestamps shows that another cluster has issued
+   * snapshot.
+   */
   public boolean isForeignSnapshot(long snapshot) {
-    int residue = Timestamps.getResidue(ticks.getNewestTick());
+    int residue = Timestamps.getResidue(timestampClient.getNewestTimestamp());
     // A snapshot from before an upgrade may be from a release without residues.
-    // mutation transaction-residue-start-upgrade: replace `snapshot >= ticks.getResidueStart()`
+    // mutation transaction-residue-start-upgrade: replace `snapshot >=
+    // timestampClient.getResidueStart()`
     // with `snapshot > 0`
     // mutation transaction-unrestored-foreign-snapshot: delete `|| snapshot >=
-    // ticks.getResidueStart()`
-    boolean needsResidue = state.maintenance.isRestored() || snapshot >= ticks.getResidueStart();
+    // timestampClient.getResidueStart()`
+    boolean needsResidue =
+        state.maintenance.isRestored() || snapshot >= timestampClient.getResidueStart();
     // The snapshot of a stale read is one below a commit timestamp.
     // mutation transaction-restore-foreign-snapshot: replace `needsResidue` with `false`
     return needsResidue

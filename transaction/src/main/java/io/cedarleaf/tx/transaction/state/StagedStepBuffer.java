@@ -7,7 +7,7 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferPool;
-import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -2,9 +2,9 @@ package io.cedarleaf.tx.transaction.state;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
-import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 
 /** The memory that one leader has reserved for staged steps which are not applied yet. */
 public final class StagingReservations {
@@ -13,13 +13,13 @@ public final class StagingReservations {
 
   private static final long REPORT_LIFETIME_MILLIS = 5 * REPORT_INTERVAL_MILLIS;
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final NodeMemoryBudget budget;
   private long reservedBytes;
   private int fullNodeId;
   private long reportDeadlineNanos;
 
-  StagingReservations(LoopContext context) {
+  StagingReservations(ProtocolContext context) {
     this.context = context;
     this.budget = context.environment.getMemoryBudget();
     this.reportDeadlineNanos = context.getNowNanos();

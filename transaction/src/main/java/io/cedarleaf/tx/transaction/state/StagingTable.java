@@ -2,8 +2,8 @@ package io.cedarleaf.tx.transaction.state;
 
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.List;
@@ -62,16 +62,16 @@ public final class StagingTable {
     return rows.copyRows().stream().map(StagedTransaction::getId).toList();
   }
 
-  /** Returns the transactions whose deadline is below tick. */
-  public List<TransactionId> findExpiredIds(long tick) {
-    if (tick <= minDeadline) {
+  /** Returns the transactions whose deadline is below oracleTimestamp. */
+  public List<TransactionId> findExpiredIds(long oracleTimestamp) {
+    if (oracleTimestamp <= minDeadline) {
       return List.of();
     }
     List<StagedTransaction> records = rows.copyRows();
     minDeadline =
         records.stream().mapToLong(StagedTransaction::getDeadline).min().orElse(Long.MAX_VALUE);
     return records.stream()
-        .filter(row -> row.getDeadline() < tick)
+        .filter(row -> row.getDeadline() < oracleTimestamp)
         .map(StagedTransaction::getId)
         .toList();
   }

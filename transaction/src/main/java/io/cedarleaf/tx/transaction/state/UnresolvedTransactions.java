@@ -3,7 +3,7 @@ package io.cedarleaf.tx.transaction.state;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.proto.UnresolvedTransaction;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import java.util.Set;
 
 /** Collects the transactions that a loss of data on some shards can leave half applied. */
@@ -11,12 +11,12 @@ public final class UnresolvedTransactions {
   private static final int MAX_LIST_BYTES = 512 << 10;
   private static final int MAX_KEY_COUNT = 16;
 
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final Set<Integer> lostShards;
   private final UnresolvedList.Builder list = UnresolvedList.newBuilder();
   private int listBytes;
 
-  public UnresolvedTransactions(LoopContext context, Set<Integer> lostShards) {
+  public UnresolvedTransactions(ProtocolContext context, Set<Integer> lostShards) {
     this.context = context;
     this.lostShards = lostShards;
   }

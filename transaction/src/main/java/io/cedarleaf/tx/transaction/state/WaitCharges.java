@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
-import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 
 /** The memory that one leader has charged for what its waiting requests hold. */
 public final class WaitCharges {

@@ -5,44 +5,46 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.proto.DataLoss;
-import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.proto.MetadataState;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
-import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
-import io.cedarleaf.tx.transaction.sbe.TickCallDecoder;
-import io.cedarleaf.tx.transaction.sbe.TickReplyEncoder;
-import io.cedarleaf.tx.transaction.sbe.TickReplyEncoder.VotersEncoder;
+import io.cedarleaf.tx.transaction.sbe.TimestampCallDecoder;
+import io.cedarleaf.tx.transaction.sbe.TimestampReplyEncoder;
+import io.cedarleaf.tx.transaction.sbe.TimestampReplyEncoder.VotersEncoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The oracle's part of the metadata group. Its leader issues ticks below a replicated ceiling. */
+/**
+ * The oracle's part of the metadata group. Its leader issues timestamps below a replicated ceiling.
+ */
 public final class Oracle implements GroupReplica {
-  private static final long CEILING_INTERVAL = Timestamps.toInterval(Timestamps.MAX_TICK_LEAD);
+  private static final long CEILING_INTERVAL = Timestamps.toInterval(Timestamps.MAX_ORACLE_LEAD);
 
   /** The clock follows the wall clock, but loses at most this fraction on the monotonic clock. */
   private static final int LOSS_DIVISOR = 10;
 
-  /** How far ticks may run ahead of the oracle's clock in order to pass read ceilings. */
+  /** How far timestamps may run ahead of the oracle's clock in order to pass read ceilings. */
   private static final long MAX_LEAD_MICROS = 1_000_000;
 
   /** The group's other tables hold the cluster map. */
   private static final int TABLE = 0;
 
   private final int group;
-  private final LoopContext context;
+  private final ProtocolContext context;
   private final ReplicatedLog log;
   private final ShardStore store;
-  private final TickCallDecoder callDecoder = new TickCallDecoder();
-  private final TickReplyEncoder replyEncoder = new TickReplyEncoder();
+  private final TimestampCallDecoder callDecoder = new TimestampCallDecoder();
+  private final TimestampReplyEncoder replyEncoder = new TimestampReplyEncoder();
 
   private long ceiling;
 
@@ -55,7 +57,7 @@ public final class Oracle implements GroupReplica {
 
   private boolean leading;
   private boolean ceilingProposed;
-  private long lastTick;
+  private long lastTimestamp;
   private int residue;
 
   /** A follower derives it from the ceiling, so that a change of leader never advances it. */
@@ -63,7 +65,7 @@ public final class Oracle implements GroupReplica {
 
   private long clockReadMicros;
 
-  public Oracle(int group, LoopContext context, ReplicatedLog log, ShardStore store) {
+  public Oracle(int group, ProtocolContext context, ReplicatedLog log, ShardStore store) {
     this.group = group;
     this.context = context;
     this.log = log;
@@ -91,13 +93,13 @@ public final class Oracle implements GroupReplica {
 
   private void applyState(ByteString data) {
     MetadataState state = Protos.parse(MetadataState.parser(), data);
-    ceiling = Math.max(ceiling, state.getTickCeiling());
+    ceiling = Math.max(ceiling, state.getTimestampCeiling());
     residueStart = Math.max(residueStart, state.getResidueStart());
     lossVersion = Math.max(lossVersion, state.getLossVersion());
     lossTerm = Math.max(lossTerm, state.getLossTerm());
     ceilingProposed = false;
     if (!leading) {
-      setClock((ceiling - CEILING_INTERVAL) / Timestamps.TICK_SPACING);
+      setClock((ceiling - CEILING_INTERVAL) / Timestamps.ORACLE_SPACING);
     }
   }
 
@@ -120,31 +122,32 @@ public final class Oracle implements GroupReplica {
     ceilingProposed = false;
     // mutation transaction-oracle-start: replace statement with `if (true) {
     // setClock(getWallMicros()); }`
-    lastTick = ceiling;
-    // mutation transaction-oracle-clock: insert `setClock(ceiling / Timestamps.TICK_SPACING);`
+    lastTimestamp = ceiling;
+    // mutation transaction-oracle-clock: insert `setClock(ceiling / Timestamps.ORACLE_SPACING);`
     // mutation transaction-oracle-start: delete statement
     if (ceiling == 0) {
       setClock(getWallMicros());
     }
     residue = Timestamps.getResidue(ceiling == 0 ? readClock() : ceiling);
     if (isLossNew()) {
-      skipLostTicks(log.getLastLoss());
+      skipLostTimestamps(log.getLastLoss());
     }
     log.requestProposal();
   }
 
   /**
-   * Clients may hold lost ticks that no node knows. Those were at most a lead past the wall clock.
+   * Clients may hold lost timestamps that no node knows. Those were at most a lead past the wall
+   * clock.
    */
-  private void skipLostTicks(DataLoss loss) {
+  private void skipLostTimestamps(DataLoss loss) {
     if (loss.getMinTimestamp() > ceiling) {
       residue = Timestamps.getResidue(loss.getMinTimestamp());
     }
     // mutation loss-oracle-collected: replace `loss.getMinTimestamp()` with `0`
-    long knownMicros = Math.max(ceiling, loss.getMinTimestamp()) / Timestamps.TICK_SPACING;
+    long knownMicros = Math.max(ceiling, loss.getMinTimestamp()) / Timestamps.ORACLE_SPACING;
     // mutation loss-oracle-wall-clock: replace `getWallMicros()` with `0`
-    setClock(Math.max(knownMicros, getWallMicros()) + CEILING_INTERVAL / Timestamps.TICK_SPACING);
-    lastTick = readClock();
+    setClock(Math.max(knownMicros, getWallMicros()) + CEILING_INTERVAL / Timestamps.ORACLE_SPACING);
+    lastTimestamp = readClock();
   }
 
   @Override
@@ -159,9 +162,11 @@ public final class Oracle implements GroupReplica {
     }
     ceilingProposed = true;
     long nextCeiling =
-        Timestamps.findTickAbove(Math.max(ceiling, readClock() + CEILING_INTERVAL), residue);
-    // A leader issues no tick before its first entry, so only earlier releases have used ceiling.
-    long nextResidueStart = residueStart == 0 ? ceiling + Timestamps.TICK_SPACING : residueStart;
+        Timestamps.findOracleTimestampAbove(
+            Math.max(ceiling, readClock() + CEILING_INTERVAL), residue);
+    // A leader issues no timestamp before its first entry, so only earlier releases have used
+    // ceiling.
+    long nextResidueStart = residueStart == 0 ? ceiling + Timestamps.ORACLE_SPACING : residueStart;
     ByteString state =
         encodeState(
             nextCeiling,
@@ -178,17 +183,20 @@ public final class Oracle implements GroupReplica {
 
   @Override
   public void handleCall(TransactionMessage message, Responder responder) {
-    long tick = leading && isOwnLossInMap() && !isLossNew() ? issueTick(message) : 0;
-    List<Long> voterNonces = tick == 0 ? List.of() : log.getVoterNonces();
+    long oracleTimestamp =
+        leading && isOwnLossInMap() && !isLossNew() ? issueTimestamp(message) : 0;
+    List<Long> voterNonces = oracleTimestamp == 0 ? List.of() : log.getVoterNonces();
     int length =
-        TickReplyEncoder.BLOCK_LENGTH
+        TimestampReplyEncoder.BLOCK_LENGTH
             + VotersEncoder.HEADER_SIZE
             + voterNonces.size() * VotersEncoder.sbeBlockLength();
     VotersEncoder voters =
         replyEncoder
-            .wrap(responder.reserveReply(MessageType.TICK, length), TransactionMessage.BODY_OFFSET)
+            .wrap(
+                responder.reserveReply(MessageType.TIMESTAMP, length),
+                TransactionMessage.BODY_OFFSET)
             .nonce(log.getNonce())
-            .tick(tick)
+            .oracleTimestamp(oracleTimestamp)
             .quorumSize(log.getQuorumSize())
             .slow((byte) (context.environment.isSlow() ? 1 : 0))
             .residueStart(residueStart)
@@ -199,37 +207,40 @@ public final class Oracle implements GroupReplica {
     }
   }
 
-  /** Returns 0 unless the replicated ceiling covers the next tick, and has its residue. */
-  private long issueTick(TransactionMessage message) {
-    TickCallDecoder call =
+  /** Returns 0 unless the replicated ceiling covers the next timestamp, and has its residue. */
+  private long issueTimestamp(TransactionMessage message) {
+    TimestampCallDecoder call =
         callDecoder.wrap(
             message.getBuffer(), message.getBodyOffset(), callDecoder.sbeBlockLength(), 0);
-    long usedMicros = call.usedTimestamp() / Timestamps.TICK_SPACING;
-    if (usedMicros * Timestamps.TICK_SPACING > lastTick) {
-      lastTick = usedMicros * Timestamps.TICK_SPACING;
-      residue = Timestamps.getResidue(lastTick);
+    long usedMicros = call.usedTimestamp() / Timestamps.ORACLE_SPACING;
+    if (usedMicros * Timestamps.ORACLE_SPACING > lastTimestamp) {
+      lastTimestamp = usedMicros * Timestamps.ORACLE_SPACING;
+      residue = Timestamps.getResidue(lastTimestamp);
       clockMicros = Math.max(clockMicros, usedMicros);
     }
     skipToReadCeiling(call.readCeiling());
-    long tick = getNextTick();
+    long oracleTimestamp = getNextTimestamp();
     // mutation transaction-oracle-ceiling: replace condition with `false`
-    if (tick > ceiling) {
+    if (oracleTimestamp > ceiling) {
       return 0;
     }
     // mutation transaction-oracle-residue: replace condition with `false`
     if (isResidueNew()) {
       return 0;
     }
-    lastTick = tick;
-    return tick;
+    lastTimestamp = oracleTimestamp;
+    return oracleTimestamp;
   }
 
-  /** Spares a new shard leader the wait. The clock does not follow, so it catches up with ticks. */
+  /**
+   * Spares a new shard leader the wait. The clock does not follow, so it catches up with
+   * timestamps.
+   */
   private void skipToReadCeiling(long readCeiling) {
-    long maxTick = (clockMicros + MAX_LEAD_MICROS) * Timestamps.TICK_SPACING;
-    // mutation transaction-ceiling-lead: replace `Math.min(readCeiling, maxTick)` with
+    long maxTimestamp = (clockMicros + MAX_LEAD_MICROS) * Timestamps.ORACLE_SPACING;
+    // mutation transaction-ceiling-lead: replace `Math.min(readCeiling, maxTimestamp)` with
     // `readCeiling`
-    lastTick = Math.max(lastTick, Math.min(readCeiling, maxTick));
+    lastTimestamp = Math.max(lastTimestamp, Math.min(readCeiling, maxTimestamp));
   }
 
   @Override
@@ -253,7 +264,7 @@ public final class Oracle implements GroupReplica {
         && (isResidueNew()
             || isLossNew()
             || lossVersion < context.map.getLossVersion()
-            || ceiling - getNextTick() < CEILING_INTERVAL / 2);
+            || ceiling - getNextTimestamp() < CEILING_INTERVAL / 2);
   }
 
   private boolean isLossNew() {
@@ -261,7 +272,8 @@ public final class Oracle implements GroupReplica {
   }
 
   /**
-   * Until then, no loop could tell this leader's ticks from those of a lost one that still runs.
+   * Until then, no loop could tell this leader's timestamps from those of a lost one that still
+   * runs.
    */
   private boolean isOwnLossInMap() {
     return context.getLossTerm(group) >= log.getLastLoss().getTerm();
@@ -272,8 +284,8 @@ public final class Oracle implements GroupReplica {
     return residue != Timestamps.getResidue(ceiling);
   }
 
-  private long getNextTick() {
-    return Timestamps.findTickAbove(Math.max(lastTick, readClock()), residue);
+  private long getNextTimestamp() {
+    return Timestamps.findOracleTimestampAbove(Math.max(lastTimestamp, readClock()), residue);
   }
 
   /** Returns the clock as a timestamp. */
@@ -286,17 +298,17 @@ public final class Oracle implements GroupReplica {
             getWallMicros(),
             clockMicros - elapsedMicros / LOSS_DIVISOR,
             clockMicros + elapsedMicros / Timestamps.GAIN_DIVISOR);
-    return clockMicros * Timestamps.TICK_SPACING;
+    return clockMicros * Timestamps.ORACLE_SPACING;
   }
 
   private long getWallMicros() {
-    return Timestamps.toTickMicros(context.environment.getEpochMicros());
+    return Timestamps.toOracleMicros(context.environment.getEpochMicros());
   }
 
   private static ByteString encodeState(
       long ceiling, long residueStart, long lossVersion, long lossTerm) {
     return MetadataState.newBuilder()
-        .setTickCeiling(ceiling)
+        .setTimestampCeiling(ceiling)
         .setResidueStart(residueStart)
         .setLossVersion(lossVersion)
         .setLossTerm(lossTerm)

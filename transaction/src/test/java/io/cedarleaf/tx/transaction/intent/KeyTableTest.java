@@ -3,7 +3,7 @@ package io.cedarleaf.tx.transaction.intent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.transaction.ReachableBytes;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.KeyRange;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.Random;

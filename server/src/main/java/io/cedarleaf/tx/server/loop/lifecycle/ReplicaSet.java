@@ -1,0 +1,304 @@
+package io.cedarleaf.tx.server.loop.lifecycle;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.raft.Memberships;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEvent;
+import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.server.loop.context.TickTimer;
+import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.disk.ReplicaMarks.Kind;
+import io.cedarleaf.tx.server.loop.lifecycle.ReplicaLoader.LoadedReplica;
+import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
+import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
+import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Creates and deletes the replicas of one loop, as the stored map says.
+ *
+ * <p>The map lists a node from before a move adds it until after its removal has committed, and the
+ * stored map only gets newer. So a replica that the map does not list is no member. If it is added
+ * again it starts empty, and the map's committed position keeps it from voting for a former member.
+ */
+public final class ReplicaSet implements LoopComponent {
+  /** What the loop does for the set. */
+  public interface Host extends ReplicaDriver.Host {
+    GroupStateMachine addStateMachine(int group, ReplicatedLog log, ReplicaStore store);
+
+    void removeStateMachine(int group);
+
+    /** Called whenever no replica is left to load. */
+    void reportLoaded();
+  }
+
+  private final LoopContext context;
+  private final LoopDisk disk;
+  private final SnapshotReceiver snapshotReceiver;
+  private final Host host;
+  private final Map<Integer, ReplicaDriver> replicasByGroup;
+  private final ReplicaLoader loader;
+  private final ReplicaDeleter deleter;
+
+  /** The loading groups whose damaged store an operator has accepted. */
+  private final Set<Integer> trustedGroups = new TreeSet<>();
+
+  /** The groups whose replica no earlier process of this node can have held. */
+  private final Set<Integer> addedGroups = new TreeSet<>();
+
+  private ClusterMap followedMap;
+
+  public ReplicaSet(
+      LoopContext context,
+      LoopDisk disk,
+      SnapshotReceiver snapshotReceiver,
+      Host host,
+      Map<Integer, ReplicaDriver> replicasByGroup) {
+    this.context = context;
+    this.disk = disk;
+    this.snapshotReceiver = snapshotReceiver;
+    this.host = host;
+    this.replicasByGroup = replicasByGroup;
+    loader = new ReplicaLoader(context, disk, this::startReplica);
+    deleter = new ReplicaDeleter(context, disk, snapshotReceiver, this::followPlacement);
+    followedMap = context.getMap();
+  }
+
+  /** Loads the replicas, and resumes the deletions that a crash has interrupted. */
+  public void startLoading() {
+    for (int group : disk.getLog().getGroups()) {
+      if (!isListed(group)) {
+        deleter.deleteLater(group, disk.getStore().openReplica(group));
+      }
+    }
+    followMap();
+    pollDamageWhileLoading();
+  }
+
+  public void followMap() {
+    LoopIdentity identity = context.getIdentity();
+    int groupCount = context.getShardMap().getGroupCount();
+    for (int group = identity.loopIndex(); group < groupCount; group += identity.loopCount()) {
+      if (disk.getMarks().isAdded(group, followedMap, context.getMap())) {
+        // The loop that stored the map has created this mark, but only this loop removes it.
+        disk.getMarks().addMark(group, Kind.ADDED, () -> {});
+        if (context.isCurrentSinceStart(followedMap)) {
+          addedGroups.add(group);
+        }
+      } else if (disk.getMarks().hasMark(group, Kind.NEW)) {
+        addedGroups.add(group);
+      }
+      followPlacement(group);
+    }
+    followedMap = context.getMap();
+    reportIfLoaded();
+  }
+
+  @Override
+  public void tick(long tickNumber) {
+    disk.getStore().pollDamage().forEach(this::handleDamage);
+    disk.getMarks().removeEndedMarks(replicasByGroup);
+    deleter.deleteObsoleteStores();
+    replicasByGroup.values().forEach(replica -> replica.getSalvager().tick(replica));
+  }
+
+  /** Returns false while any replica may lack data that an earlier process has acknowledged. */
+  public boolean isReady() {
+    // mutation membership-moving-readiness: replace `isListed` with `isRetainedByMove`
+    return Stream.of(loader.getGroups(), deleter.getGroups(), replicasByGroup.keySet())
+        .flatMap(Set::stream)
+        .filter(this::isListed)
+        .allMatch(this::isReplicaReady);
+  }
+
+  /** A move leaves its nodes ready: its replicas need only be known to have lost nothing. */
+  private boolean isReplicaReady(int group) {
+    ReplicaDriver replica = replicasByGroup.get(group);
+    if (replica == null) {
+      return !isRetainedByMove(group) && addedGroups.contains(group);
+    }
+    if (!isRetainedByMove(group)) {
+      return (addedGroups.contains(group) || replica.wasAdmitted())
+          && !replica.getRaft().lacksData();
+    }
+    return replica.isRunning() && !replica.isRecovering() && replica.hasLeaderOrTransfer();
+  }
+
+  /**
+   * Declares the disk of every recovering replica current. Lost and damaged replicas are included
+   * only with acceptDataLoss; a damaged one then restarts without its damaged values.
+   */
+  public void trustDisk(boolean acceptDataLoss) {
+    for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
+      // mutation repair-trust-inconsistent: delete `acceptDataLoss &&`
+      if (acceptDataLoss && replica.getHealth().isInconsistent()) {
+        replica.getComparison().trustRows();
+        replica.markRaftChanged();
+      }
+      // mutation repair-trust-damaged: delete `acceptDataLoss &&`
+      if (!replica.isDamaged()) {
+        trustReplica(replica, acceptDataLoss);
+      } else if (acceptDataLoss && lacksRepairSource(replica)) {
+        replica
+            .getStore()
+            .getLostValues()
+            .discardDamagedValues(() -> restartDamagedReplica(replica));
+      }
+    }
+  }
+
+  private boolean lacksRepairSource(ReplicaDriver replica) {
+    int leaderId = replica.getLeaderId();
+    return (leaderId == Memberships.NO_NODE || replica.getSalvager().blocksSnapshotFrom(leaderId))
+        && !snapshotReceiver.isInstalling(replica.getGroup());
+  }
+
+  private void restartDamagedReplica(ReplicaDriver replica) {
+    if (!replica.isClosed() && replica.isDamaged() && lacksRepairSource(replica)) {
+      closeReplica(replica);
+      disk.getMarks().removeMark(replica.getGroup(), Kind.DAMAGED);
+      trustedGroups.add(replica.getGroup());
+      followPlacement(replica.getGroup());
+    }
+  }
+
+  private void trustReplica(ReplicaDriver replica, boolean acceptDataLoss) {
+    // mutation repair-accepted-loss-with-leader: delete `&& replica.getLeaderId() ==
+    // Memberships.NO_NODE`
+    // mutation repair-trust-keeps-position: delete `acceptDataLoss &&`
+    if (acceptDataLoss
+        && replica.isRecovering()
+        && replica.getLeaderId() == Memberships.NO_NODE
+        && isRetainedByMove(replica.getGroup())) {
+      // The operator accepts that the entry at the map's committed position may be lost.
+      replica.getRaft().reportCommittedEntry(0, 0);
+    }
+    // mutation repair-trust-needs-acceptance: replace `acceptDataLoss` with `true`
+    replica.getRaft().trustDisk(acceptDataLoss);
+    replica.markRaftChanged();
+  }
+
+  /** The loop does not tick until every checkpoint is loaded. */
+  private void pollDamageWhileLoading() {
+    if (loader.isReadingCheckpoints()) {
+      context.schedule(TickTimer.TICK_NANOS, this::pollDamageWhileLoading);
+      disk.getStore().pollDamage().forEach(this::handleDamage);
+    }
+  }
+
+  private void handleDamage(int group, String cause) {
+    ReplicaDriver replica = replicasByGroup.get(group);
+    if (replica != null) {
+      replica.getHealth().reportDamage(cause);
+    } else if (loader.getGroups().contains(group)) {
+      loader.reportDamage(group, cause);
+    } else if (!deleter.getGroups().contains(group)) {
+      deleter.deleteLater(group, disk.getStore().openReplica(group));
+    }
+  }
+
+  private void followPlacement(int group) {
+    ReplicaDriver replica = replicasByGroup.get(group);
+    if (replica == null) {
+      if (isListed(group) && !deleter.getGroups().contains(group)) {
+        loader.loadReplica(group);
+      }
+    } else if (isListed(group)) {
+      GroupPlacement placement = Sharding.getPlacement(context.getMap(), group);
+      // mutation membership-committed-position: replace statement with
+      // `replica.getRaft().reportCommittedEntry(0, 0);`
+      replica
+          .getRaft()
+          .reportCommittedEntry(placement.getCommittedIndex(), placement.getCommittedTerm());
+      replica.markRaftChanged();
+    } else {
+      closeReplica(replica);
+      deleter.deleteLater(group, replica.getStore());
+    }
+  }
+
+  private void closeReplica(ReplicaDriver replica) {
+    replicasByGroup.remove(replica.getGroup());
+    replica.close();
+    host.removeStateMachine(replica.getGroup());
+  }
+
+  private void startReplica(LoadedReplica loaded) {
+    int group = loaded.group();
+    // After a move these are not the group's first voters. The replica cannot lead before it holds
+    // the map's committed position, and by then a membership entry has replaced them.
+    List<Integer> voterIds = Sharding.getPlacement(context.getMap(), group).getNodeIdsList();
+    SnapshotMetadata emptyCheckpoint =
+        SnapshotMetadata.newBuilder()
+            .setMembership(Membership.newBuilder().addAllVoterIds(voterIds))
+            .build();
+    var replica =
+        new ReplicaDriver(
+            group,
+            context,
+            disk,
+            host,
+            loaded.store(),
+            loaded.checkpoint().orElse(emptyCheckpoint),
+            log -> host.addStateMachine(group, log, loaded.store()));
+    replicasByGroup.put(group, replica);
+    if (loaded.isAdded()) {
+      replica.getRaft().reportAddedEmpty();
+    }
+    if (replica.getRaft().getLastIndex() > 0 && replica.getVoterIds().size() > 1) {
+      replica.getRaft().delayAllVoterElections();
+    }
+    restoreReplica(replica, loaded.damage());
+    if (!voterIds.contains(context.getNodeId())) {
+      context.countEvent(LoopEvent.REPLICA_ADDED);
+    }
+    followPlacement(group);
+    if (trustedGroups.remove(group)) {
+      trustReplica(replica, /* acceptDataLoss= */ true);
+    }
+    reportIfLoaded();
+  }
+
+  private void restoreReplica(ReplicaDriver replica, Optional<String> damage) {
+    if (disk.getMarks().hasMark(replica.getGroup(), Kind.LOST)) {
+      replica.getRaft().reportLostData();
+    } else if (disk.getMarks().hasMark(replica.getGroup(), Kind.OUTDATED)) {
+      replica.getRaft().reportOldCopy();
+    }
+    if (damage.isPresent() || disk.getMarks().hasMark(replica.getGroup(), Kind.DAMAGED)) {
+      replica.getHealth().markDamaged(damage.orElse("damage was found before the node restarted"));
+    } else if (!replica.getRaft().getStoreState().isErased()) {
+      replica.restoreStateMachine();
+    } else if (disk.getMarks().hasMark(replica.getGroup(), Kind.ERASED)) {
+      replica.eraseStore(() -> {});
+    } else {
+      replica.getHealth().markDamaged("the store lacks entries that the log has released");
+    }
+  }
+
+  private void reportIfLoaded() {
+    if (loader.getGroups().isEmpty()) {
+      host.reportLoaded();
+    }
+  }
+
+  private boolean isListed(int group) {
+    return Sharding.getReplicaNodes(context.getMap(), group).contains(context.getNodeId());
+  }
+
+  private boolean isRetainedByMove(int group) {
+    return Sharding.isRetainedByMove(context.getMap(), group, context.getNodeId());
+  }
+}

@@ -1,0 +1,164 @@
+package io.cedarleaf.tx.server.loop.placement;
+
+import io.cedarleaf.tx.api.proto.Slowness;
+import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.health.SlownessDetector;
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.context.LoopEvent;
+import io.cedarleaf.tx.server.loop.context.RecordHandlers;
+import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
+import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.server.proto.HealthProbe;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the delays and the CPU utilization of one loop, and probes the nodes of its groups. */
+public final class HealthMonitor implements LoopComponent {
+  private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
+
+  /** The weight of one interval in the average utilization, which thus covers about a second. */
+  private static final double SMOOTHING_FACTOR = 0.25;
+
+  /** TCP's minimum. A lossy link stalls for this long about once a second, which few probes see. */
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final LoopContext context;
+  private final LoopEnvironment environment;
+  private final LoopDisk disk;
+  private final FrameBatcher frameBatcher;
+  private final Collection<ReplicaDriver> replicas;
+  private final SlownessDetector detector = new SlownessDetector();
+  private long intervalStartNanos;
+  private long intervalLagNanos;
+  private double utilization;
+  private long diskWaitNanos;
+
+  /** The share of the time for which the timer is overdue. */
+  private double lagShare;
+
+  public HealthMonitor(
+      LoopContext context,
+      LoopEnvironment environment,
+      LoopDisk disk,
+      FrameBatcher frameBatcher,
+      Collection<ReplicaDriver> replicas) {
+    this.context = context;
+    this.environment = environment;
+    this.disk = disk;
+    this.frameBatcher = frameBatcher;
+    this.replicas = replicas;
+    intervalStartNanos = context.getNowNanos();
+  }
+
+  /** Thread-safe. */
+  public Slowness getSlowness() {
+    return detector.getSlowness();
+  }
+
+  public long getDiskWaitNanos() {
+    return diskWaitNanos;
+  }
+
+  /** Returns the other voters of replica that wait for their disk, and have a delay of 5 s. */
+  public List<Integer> listBlockedDiskIds(ReplicaDriver replica) {
+    return replica.getVoterIds().stream()
+        .filter(replica.getPeerReports()::isWaitingForDisk)
+        .filter(id -> detector.getPeerDiskDelayNanos(id) >= LoopDisk.PROGRESS_TIMEOUT_NANOS)
+        .toList();
+  }
+
+  public boolean isSlow() {
+    return detector.isSlow();
+  }
+
+  boolean isInBackoff() {
+    return detector.isInBackoff(context.getTaskStartNanos());
+  }
+
+  /** A saturated loop that shares its core has little CPU time, but its timer is late. */
+  double getUtilization() {
+    return Math.max(utilization, lagShare);
+  }
+
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(RecordKind.HEALTH_PROBE, HealthProbe.parser(), this::receiveProbe);
+  }
+
+  @Override
+  public void tick(long tickNumber) {
+    long lagNanos = context.getTimer().getLagNanos();
+    diskWaitNanos = disk.pollDelayNanos();
+    detector.addLocalSamples(Math.max(1, lagNanos), diskWaitNanos);
+    intervalLagNanos += Math.max(0, lagNanos);
+    // Probes share the frames of heartbeats. Without them, a warm-up does not count as slowness.
+    if (context.isWarm() && tickNumber % context.getOptions().raft().heartbeatTicks() == 0) {
+      sendProbes();
+    }
+    long nowNanos = context.getTaskStartNanos();
+    if (nowNanos - intervalStartNanos >= SlownessDetector.INTERVAL_NANOS) {
+      finishInterval(nowNanos);
+    }
+  }
+
+  private void receiveProbe(int sourceId, int group, HealthProbe probe) {
+    long nowNanos = context.getTaskStartNanos();
+    if (!probe.hasDelays()) {
+      HealthProbe reply = probe.toBuilder().setDelays(detector.getDelays()).build();
+      frameBatcher.sendMessage(sourceId, RecordKind.HEALTH_PROBE, group, reply);
+    } else if (probe.getIncarnation() == context.getIdentity().incarnation()) {
+      long roundTripNanos = nowNanos - probe.getSentNanos();
+      if (environment.pollPacketLoss(sourceId)) {
+        roundTripNanos = Math.max(roundTripNanos, RETRANSMISSION_TIMEOUT_NANOS);
+      }
+      detector.addProbeReply(sourceId, roundTripNanos, probe.getDelays(), nowNanos);
+    }
+  }
+
+  private void sendProbes() {
+    HealthProbe probe =
+        HealthProbe.newBuilder()
+            .setIncarnation(context.getIdentity().incarnation())
+            .setSentNanos(context.getTaskStartNanos())
+            .build();
+    var probedIds = new BitSet();
+    probedIds.set(context.getNodeId());
+    for (ReplicaDriver replica : replicas) {
+      for (int nodeId : replica.getMemberIds()) {
+        if (!probedIds.get(nodeId)) {
+          probedIds.set(nodeId);
+          frameBatcher.sendMessage(nodeId, RecordKind.HEALTH_PROBE, replica.getGroup(), probe);
+        }
+      }
+    }
+  }
+
+  private void finishInterval(long nowNanos) {
+    double sample = environment.pollCpuUtilization();
+    utilization += SMOOTHING_FACTOR * (sample - utilization);
+    double lagSample = Math.min(1, (double) intervalLagNanos / (nowNanos - intervalStartNanos));
+    lagShare += SMOOTHING_FACTOR * (lagSample - lagShare);
+    intervalLagNanos = 0;
+    intervalStartNanos = nowNanos;
+    boolean wasSlow = detector.isSlow();
+    detector.finishInterval(Math.max(sample, utilization), nowNanos);
+    int loopIndex = context.getIdentity().loopIndex();
+    if (detector.isSlow() && !wasSlow) {
+      context.countEvent(LoopEvent.SLOWNESS_DETECTED);
+      logger.warn(
+          "Loop {} is far slower than its peers, and hands over its leaderships: {} delay of {} ms",
+          loopIndex,
+          getSlowness().getResource(),
+          getSlowness().getDelayMillis());
+    } else if (wasSlow && !detector.isSlow()) {
+      logger.info("Loop {} is no longer slow", loopIndex);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.cedarleaf.tx.server.loop.replica;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.sbe.AppendRequestDecoder;
+import io.cedarleaf.tx.raft.sbe.AppendResponseDecoder;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
+import io.cedarleaf.tx.raft.sbe.HeaderDecoder;
+import io.cedarleaf.tx.server.frame.FrameReader;
+import io.cedarleaf.tx.server.loop.context.RecordHandler;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** Checks received Raft messages, and passes them to their replicas. */
+final class RaftRecordHandler implements RecordHandler {
+  private final Map<Integer, ReplicaDriver> replicasByGroup;
+  private final RaftMessage raftMessage = new RaftMessage();
+
+  RaftRecordHandler(Map<Integer, ReplicaDriver> replicasByGroup) {
+    this.replicasByGroup = replicasByGroup;
+  }
+
+  @Override
+  public void checkRecord(FrameReader record) {
+    checkRaftMessage(record.getBody());
+    ReplicaDriver replica = replicasByGroup.get(record.getTarget());
+    if (replica != null) {
+      replica.getRaft().checkMessage(raftMessage.wrapBuffer(record.getBody()));
+    }
+  }
+
+  @Override
+  public void handleRecord(FrameReader record) {
+    DirectBuffer body = record.getBody();
+    ReplicaDriver replica = replicasByGroup.get(record.getTarget());
+    if (replica != null && replica.tryAcceptRaftRecord(body.capacity())) {
+      replica.getRaft().receive(raftMessage.wrapBuffer(body));
+      replica.markRaftChanged();
+    }
+  }
+
+  private static void checkRaftMessage(DirectBuffer body) {
+    RaftMessage message = new RaftMessage().wrapBuffer(body);
+    if (message.hasAppendRequest()) {
+      AppendRequestDecoder request = message.getAppendRequest();
+      for (AppendRequestDecoder.EntriesDecoder entry : request.entries()) {
+        EntryKind kind = entry.kind();
+        int length = entry.skipBody();
+        checkArgument(
+            kind != EntryKind.NULL_VAL && length >= 0 && request.limit() <= body.capacity(),
+            "an entry has kind=%s and length=%s",
+            kind,
+            length);
+        if (kind == EntryKind.MEMBERSHIP) {
+          ProtoBuffers.parseInPlace(Membership.parser(), body, request.limit() - length, length);
+        }
+      }
+    } else if (!message.hasControl()) {
+      checkArgument(
+          message.hasAppendResponse()
+              && body.capacity() >= HeaderDecoder.BLOCK_LENGTH + AppendResponseDecoder.BLOCK_LENGTH,
+          "a message of length=%s is no append response",
+          body.capacity());
+    }
+  }
+}

@@ -1,0 +1,306 @@
+package io.cedarleaf.tx.server.loop.snapshot;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEvent;
+import io.cedarleaf.tx.server.loop.context.RecordHandlers;
+import io.cedarleaf.tx.server.loop.context.TickTimer;
+import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
+import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.server.proto.SnapshotOffer;
+import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams the snapshots of one loop, a few at a time. A transfer has a window of unacknowledged
+ * messages, and resends the oldest of them when the receiver makes no progress.
+ */
+public final class SnapshotSender implements LoopComponent {
+  static final int WINDOW_SIZE = 8;
+
+  /** Either side abandons a transfer after this long without a message from the other. */
+  static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A chunk can be one large row, and a receiver with a slow disk buffers the whole window. */
+  // mutation bound-snapshot-window: replace `4 << 20` with `Integer.MAX_VALUE`
+  private static final int WINDOW_BYTES = 4 << 20;
+
+  private static final int MAX_TRANSFER_COUNT = 4;
+  private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Keeps a throttled transfer within SILENCE_TIMEOUT_NANOS, even after a very large row. */
+  private static final long MAX_THROTTLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int MIN_CHUNKS_PER_SECOND = 4;
+
+  private record Request(ReplicaDriver replica, int targetId, long term) {
+    boolean isCurrent() {
+      // mutation scrub-quarantine-snapshot: replace `!replica.isQuarantined()` with `true`
+      return replica.getRaft().isLeader()
+          && replica.getTerm() == term
+          && !replica.isClosed()
+          && !replica.isDamaged()
+          && !replica.isQuarantined();
+    }
+
+    /** A voter is never throttled: its group lacks a replica until it has caught up. */
+    boolean isThrottled() {
+      return replica.isLearner(targetId);
+    }
+
+    void reportResult(boolean installed) {
+      replica.getRaft().reportSnapshotSent(targetId, term, installed);
+      replica.markRaftChanged();
+    }
+  }
+
+  private final LoopContext context;
+  private final FrameBatcher frameBatcher;
+  // Raft has at most one current request per group and follower.
+  private final List<Request> queuedRequests = new ArrayList<>();
+  private final List<Transfer> transfers = new ArrayList<>();
+
+  public SnapshotSender(LoopContext context, FrameBatcher frameBatcher) {
+    this.context = context;
+    this.frameBatcher = frameBatcher;
+  }
+
+  /** Queues a transfer, which starts at a later tick. */
+  public void addRequest(ReplicaDriver replica, int targetId, long term) {
+    replica.getSalvager().restartPass(targetId);
+    queuedRequests.add(new Request(replica, targetId, term));
+  }
+
+  public boolean isSending(ReplicaDriver replica) {
+    return Stream.concat(queuedRequests.stream(), transfers.stream().map(Transfer::getRequest))
+        .anyMatch(request -> request.replica() == replica);
+  }
+
+  private void receiveStatus(SnapshotMessage message) {
+    transfers.stream()
+        .filter(transfer -> transfer.id == message.getTransferId())
+        .findFirst()
+        .ifPresent(transfer -> transfer.receiveStatus(message));
+  }
+
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(
+        RecordKind.SNAPSHOT,
+        SnapshotMessage.parser(),
+        (_, _, message) -> {
+          if (message.hasStatus()) {
+            receiveStatus(message);
+          }
+        });
+  }
+
+  @Override
+  public void tick(long tickNumber) {
+    List.copyOf(transfers).forEach(Transfer::checkTimeouts);
+    transfers.forEach(Transfer::readNextChunk);
+    for (var iterator = queuedRequests.iterator(); iterator.hasNext(); ) {
+      Request request = iterator.next();
+      if (!request.isCurrent()) {
+        iterator.remove();
+        request.reportResult(false);
+      } else if (transfers.size() < MAX_TRANSFER_COUNT
+          && request.replica().isRunning()
+          && request.replica().getSalvager().mayReplaceRows(request.targetId())) {
+        iterator.remove();
+        transfers.add(new Transfer(request));
+      }
+    }
+  }
+
+  /** Releases the storage snapshots of running transfers. */
+  @Override
+  public void close() {
+    transfers.forEach(Transfer::closeExports);
+  }
+
+  /** Returns one throttled transfer's share of the node's limit, in bytes per second. */
+  private long getThrottledRate() {
+    long transferCount = transfers.stream().filter(t -> t.request.isThrottled()).count();
+    long shareCount = Math.max(1, transferCount) * context.getIdentity().loopCount();
+    return Math.max(
+        MIN_CHUNKS_PER_SECOND, context.getMap().getMoveSettings().getBytesPerSecond() / shareCount);
+  }
+
+  private final class Transfer {
+    private final Request request;
+    private final long id = context.getRandom().nextLong();
+    private final long startNanos = context.getNowNanos();
+    private final long snapshotIndex;
+    private final ReplicaStore.Export export;
+    private final ArrayDeque<SnapshotMessage> unacknowledged = new ArrayDeque<>();
+    private long nextSequence;
+    private boolean reading;
+    private boolean exhausted;
+    private long lastStatusNanos = startNanos;
+    private long lastProgressNanos = lastStatusNanos;
+    private long lastResendNanos = lastStatusNanos;
+    private long nextReadNanos = startNanos;
+    private boolean accepted;
+    private ReplicaStore.@Nullable Export verification;
+
+    Transfer(Request request) {
+      this.request = request;
+      ReplicaDriver replica = request.replica();
+      replica.writeCheckpoint();
+      export = replica.getStore().openExport();
+      snapshotIndex = replica.getCheckpointIndex();
+      holdLaterEntries();
+      send(
+          SnapshotMessage.newBuilder()
+              .setOffer(
+                  SnapshotOffer.newBuilder()
+                      .setTerm(request.term())
+                      .setMetadata(replica.getRaft().getAppliedMetadata())));
+    }
+
+    Request getRequest() {
+      return request;
+    }
+
+    void receiveStatus(SnapshotMessage message) {
+      switch (message.getStatus()) {
+        case RECEIVING -> handleAcknowledgment(message.getSequence());
+        case VERIFICATION_REQUIRED -> startVerification();
+        case INSTALLED -> finishTransfer(true);
+        case REFUSED, UNRECOGNIZED -> finishTransfer(false);
+      }
+    }
+
+    void checkTimeouts() {
+      long nowNanos = context.getNowNanos();
+      holdLaterEntries();
+      SnapshotMessage oldest = unacknowledged.peek();
+      if (!request.isCurrent()
+          || nowNanos - lastStatusNanos > SILENCE_TIMEOUT_NANOS
+          || nowNanos - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {
+        finishTransfer(false);
+      } else if (oldest != null && nowNanos - lastResendNanos > RESEND_INTERVAL_NANOS) {
+        lastResendNanos = nowNanos;
+        context.countEvent(LoopEvent.SNAPSHOT_CHUNK_RESENT);
+        frameBatcher.send(request.targetId(), oldest);
+      }
+    }
+
+    void closeExports() {
+      export.close();
+      if (verification != null) {
+        verification.close();
+      }
+    }
+
+    private void startVerification() {
+      lastStatusNanos = context.getNowNanos();
+      if (verification == null) {
+        verification = request.replica().getStore().openExport();
+        verifyChunks(verification, 0);
+      }
+    }
+
+    /** Reads rows to their end, and then repeats the offer as verified. */
+    private void verifyChunks(ReplicaStore.Export rows, long verifiedBytes) {
+      rows.readChunk(
+          context.getOptions().snapshotChunkBytes(),
+          chunk -> {
+            context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
+            lastProgressNanos = context.getNowNanos();
+            if (!chunk.isEmpty()) {
+              verifyChunks(rows, verifiedBytes + chunk.size());
+              return;
+            }
+            rows.close();
+            if (!accepted) {
+              SnapshotMessage.Builder offer = unacknowledged.remove().toBuilder();
+              offer.getOfferBuilder().setVerifiedBytes(verifiedBytes);
+              unacknowledged.add(offer.build());
+              frameBatcher.send(request.targetId(), unacknowledged.element());
+            }
+          });
+    }
+
+    /** After the transfer, the receiver gets twice its duration to catch up from the log. */
+    private void holdLaterEntries() {
+      long nowNanos = context.getNowNanos();
+      long untilNanos = nowNanos + 2 * (nowNanos - startNanos) + SILENCE_TIMEOUT_NANOS;
+      request.replica().getRetention().holdEntries(request.targetId(), snapshotIndex, untilNanos);
+    }
+
+    private void handleAcknowledgment(long sequence) {
+      accepted = true;
+      lastStatusNanos = context.getNowNanos();
+      while (!unacknowledged.isEmpty() && unacknowledged.getFirst().getSequence() < sequence) {
+        unacknowledged.remove();
+        lastProgressNanos = lastStatusNanos;
+        lastResendNanos = lastStatusNanos;
+      }
+      readNextChunk();
+    }
+
+    private void readNextChunk() {
+      if (!accepted
+          || reading
+          || exhausted
+          || unacknowledged.size() >= WINDOW_SIZE
+          || unacknowledged.stream().mapToLong(sent -> sent.getChunk().size()).sum() >= WINDOW_BYTES
+          || context.getNowNanos() - nextReadNanos < 0) {
+        return;
+      }
+      reading = true;
+      long maxBytes = context.getOptions().snapshotChunkBytes();
+      if (request.isThrottled()) {
+        maxBytes = Math.min(maxBytes, getThrottledRate() / MIN_CHUNKS_PER_SECOND);
+      }
+      export.readChunk((int) maxBytes, this::sendChunk);
+    }
+
+    private void sendChunk(ByteString chunk) {
+      context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
+      reading = false;
+      exhausted = chunk.isEmpty();
+      send(SnapshotMessage.newBuilder().setChunk(chunk));
+      if (request.isThrottled()) {
+        // Reads resume at ticks, so up to one tick of unused time carries over.
+        long earliestNanos = context.getNowNanos() - TickTimer.TICK_NANOS;
+        long delayNanos = chunk.size() * 1_000_000_000L / getThrottledRate();
+        nextReadNanos =
+            earliestNanos
+                + Math.max(0, nextReadNanos - earliestNanos)
+                + Math.min(delayNanos, MAX_THROTTLE_NANOS);
+        context.countEvent(LoopEvent.SNAPSHOT_THROTTLED);
+      }
+      readNextChunk();
+    }
+
+    private void send(SnapshotMessage.Builder builder) {
+      SnapshotMessage message =
+          builder
+              .setGroup(request.replica().getGroup())
+              .setTransferId(id)
+              .setSequence(nextSequence++)
+              .build();
+      unacknowledged.add(message);
+      frameBatcher.send(request.targetId(), message);
+    }
+
+    private void finishTransfer(boolean installed) {
+      transfers.remove(this);
+      closeExports();
+      context.countEvent(installed ? LoopEvent.SNAPSHOT_SENT : LoopEvent.SNAPSHOT_SEND_FAILED);
+      request.reportResult(installed);
+    }
+  }
+}

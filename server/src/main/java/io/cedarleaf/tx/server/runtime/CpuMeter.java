@@ -1,0 +1,30 @@
+package io.cedarleaf.tx.server.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+
+/** Measures the CPU utilization of one thread, which alone may call it. */
+final class CpuMeter {
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private long lastPollNanos = System.nanoTime();
+  private long lastThreadNanos;
+  private long lastProcessNanos = system.getProcessCpuTime();
+
+  /** Returns the thread's share of a core, or the process's share of all cores if that is more. */
+  double pollUtilization() {
+    long nowNanos = System.nanoTime();
+    long threadNanos = threads.getCurrentThreadCpuTime();
+    long processNanos = system.getProcessCpuTime();
+    double usedNanos =
+        Math.max(threadNanos - lastThreadNanos, (processNanos - lastProcessNanos) / coreCount);
+    double utilization = usedNanos / Math.max(1, nowNanos - lastPollNanos);
+    lastPollNanos = nowNanos;
+    lastThreadNanos = threadNanos;
+    lastProcessNanos = processNanos;
+    return Math.min(1, utilization);
+  }
+}

@@ -1,0 +1,333 @@
+package io.cedarleaf.tx.server.bootstrap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.server.proto.NodeMetadata;
+import io.cedarleaf.tx.storage.file.DiskDirectory;
+import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A RollbackDetector with real logs. Loop 0 has group 0, and loop 1 has group 1. */
+@Timeout(60)
+class RolledBackLogTest {
+  /** Runs all tasks on the test's thread. */
+  private record QueueEnvironment(Queue<Runnable> tasks) implements StorageEnvironment {
+    @Override
+    public long getNowNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void executeInBackground(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void reportFatalError(Throwable error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+  @TempDir private Path volume;
+  private Path dataDirectory;
+  private Path logDirectory;
+  private DiskDirectory marks;
+  private long term;
+
+  @BeforeEach
+  void createDataDirectory() throws Exception {
+    dataDirectory = volume.resolve("data");
+    logDirectory = dataDirectory.resolve("loop-1/log");
+    marks = new DiskDirectory(dataDirectory.resolve("marks"));
+    runNode();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-old-log",
+      rule = "A log that ends before the position in its loop's counter is an old copy.")
+  void recognizesALogThatIsOlderThanItsCounter() throws Exception {
+    Path copy = copyLog();
+    runNode();
+    assertThat(listMarks()).isEmpty();
+
+    restoreLog(copy);
+    runNode();
+
+    assertThat(listMarks()).containsExactlyInAnyOrder("1.outdated", "map.unconfirmed");
+  }
+
+  /** A copy of a running node has read the log, and the counters only after the node's stop. */
+  @Test
+  void recognizesALogThatLacksOnlyItsLastFrame() throws Exception {
+    Path copy;
+    try (var detector = createDetector();
+        var firstLog = openLog(0);
+        var secondLog = openLog(1)) {
+      startCounting(detector, firstLog, secondLog);
+      copy = copyLog();
+      writeFrame(secondLog);
+    }
+
+    restoreLog(copy);
+    runNode();
+
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  @Test
+  void acceptsAnOldLogOnceItsReplicaHasRecovered() throws Exception {
+    Path copy = copyLog();
+    runNode();
+    restoreLog(copy);
+    runNodeAndRecover(logDirectory);
+    runNode();
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  /** The loop itself marks the replicas of a deleted log as lost. */
+  @Test
+  void acceptsADirectoryWhoseLogWasDeleted() throws Exception {
+    runNode();
+    removeLog();
+    runNode();
+    runNode();
+    assertThat(listMarks()).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-old-log-scope",
+      rule = "An old log makes only the replicas of its own loop lost.")
+  void acceptsTheOtherLoopIfTheStartAfterADeletedLogEndsBeforeItsIncrement() throws Exception {
+    removeLog();
+    createDetector().close();
+    openLog(1).close();
+
+    runNode();
+
+    assertThat(listMarks()).doesNotContain("0.outdated");
+  }
+
+  /** A node refuses to start without the log of a group's only replica. */
+  @Test
+  void recognizesAnOldLogThatIsRestoredAfterARefusedStart() throws Exception {
+    Path copy = copyLog();
+    runNode();
+    removeLog();
+    createDetector().close();
+
+    Files.move(copy, logDirectory);
+    runNode();
+
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  @Test
+  void acceptsTheLogsOfAReleaseWithoutCounters() throws Exception {
+    Files.delete(Path.of(Files.readString(dataDirectory.resolve("counter.path"))));
+    for (String name : List.of("counter.path", "counter", "loop-0/counter", "loop-1/counter")) {
+      Files.delete(dataDirectory.resolve(name));
+    }
+    runNode();
+    runNode();
+    assertThat(listMarks()).isEmpty();
+  }
+
+  /** The segment sequence of the replacement starts at 1 again. */
+  @Test
+  @DetectsMutation(
+      name = "rollback-log-id",
+      rule = "A log with another ID than its loop's counter is outdated.")
+  void recognizesALogThatIsPutBackAfterAShorterReplacement() throws Exception {
+    runNode();
+    Path removedLog = removeLog();
+    runNode();
+
+    restoreLog(removedLog);
+    runNode();
+
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  @Test
+  void acceptsTheCurrentLogAfterAStartWithAnOldLog() throws Exception {
+    Path oldLog = copyLog();
+    runNode();
+    Path currentLog = copyLog();
+    restoreLog(oldLog);
+    createDetector().close();
+    assertThat(listMarks()).contains("1.outdated");
+
+    restoreLog(currentLog);
+    runNode();
+
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  /** The other loop increments the counter meanwhile. */
+  @Test
+  @DetectsMutation(
+      name = "rollback-log-adoption",
+      rule = "A counter adopts an old log only once one of its replicas has recovered.")
+  void keepsAnOldLogOutdatedAlthoughItOutgrowsTheCurrentLog() throws Exception {
+    Path oldLog = copyLog();
+    runNode();
+    Path currentLog = copyLog();
+    restoreLog(oldLog);
+    for (int startCount = 0; startCount < 4; startCount++) {
+      runNode();
+      assertThat(listMarks()).contains("1.outdated");
+    }
+
+    restoreLog(currentLog);
+    runNode();
+
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  @Test
+  @DetectsMutation(name = "rollback-copied-log-id", rule = "An old copy of a log gets a new ID.")
+  void recognizesTheSourceOfAnOldLogWhoseReplicaHasRecovered() throws Exception {
+    Path oldLog = copyLog();
+    Path sourceLog = growAndCopyLog();
+    restoreLog(oldLog);
+    runNodeAndRecover(logDirectory);
+
+    assertOutdatedAfterARun(sourceLog);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-directory-log-id",
+      rule = "The logs of an old data directory get new IDs.")
+  void recognizesTheSourceLogOfAnOldLoopDirectoryWhoseReplicaHasRecovered() throws Exception {
+    Path counterFile = logDirectory.resolveSibling("counter");
+    Path oldLog = copyLog();
+    byte[] oldCounter = Files.readAllBytes(counterFile);
+    Path sourceLog = growAndCopyLog();
+    restoreLog(oldLog);
+    Files.write(counterFile, oldCounter);
+    runNodeAndRecover(dataDirectory.resolve("marks"));
+
+    assertOutdatedAfterARun(sourceLog);
+  }
+
+  private Path growAndCopyLog() throws Exception {
+    for (int startCount = 0; startCount < 5; startCount++) {
+      runNode();
+    }
+    return copyLog();
+  }
+
+  private void assertOutdatedAfterARun(Path sourceLog) throws Exception {
+    runNode();
+    assertThat(listMarks()).doesNotContain("1.outdated");
+    restoreLog(sourceLog);
+    runNode();
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  /** Runs the node, whose replica of group 1 recovers and removes its mark in markDirectory. */
+  private void runNodeAndRecover(Path markDirectory) throws Exception {
+    try (var detector = createDetector();
+        var firstLog = openLog(0);
+        var secondLog = openLog(1)) {
+      startCounting(detector, firstLog, secondLog);
+      Files.delete(markDirectory.resolve("1.outdated"));
+    }
+  }
+
+  private List<String> listMarks() throws IOException {
+    var names = new ArrayList<>(new DiskDirectory(logDirectory).listFiles());
+    names.removeIf(name -> !name.endsWith(".outdated"));
+    names.addAll(marks.listFiles());
+    return names;
+  }
+
+  private void runNode() throws Exception {
+    try (var detector = createDetector();
+        var firstLog = openLog(0);
+        var secondLog = openLog(1)) {
+      startCounting(detector, firstLog, secondLog);
+      writeFrame(secondLog);
+    }
+  }
+
+  /** Returns a detector that has checked dataDirectory. */
+  private RollbackDetector createDetector() throws Exception {
+    var detector = new RollbackDetector(dataDirectory, marks, createMetadata());
+    detector.markReplicasIfRolledBack();
+    return detector;
+  }
+
+  private static void startCounting(RollbackDetector detector, WriteAheadLog... logs)
+      throws InterruptedException {
+    detector.startCounting(
+        createMetadata()::getClusterMap, loopIndex -> logs[loopIndex].getDurableEnd());
+  }
+
+  private WriteAheadLog openLog(int loopIndex) throws IOException {
+    return WriteAheadLog.open(
+        new DiskDirectory(dataDirectory.resolve("loop-" + loopIndex, "log")),
+        new WriteAheadLog.Options(64 << 10),
+        new QueueEnvironment(tasks));
+  }
+
+  private void writeFrame(WriteAheadLog log) {
+    log.saveHardState(1, HardState.newBuilder().setTerm(++term).build());
+    log.sync(() -> {});
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private Path copyLog() throws IOException {
+    Path copy = Files.createTempDirectory(volume, "copy");
+    for (String name : new DiskDirectory(logDirectory).listFiles()) {
+      Files.copy(logDirectory.resolve(name), copy.resolve(name));
+    }
+    return copy;
+  }
+
+  private Path removeLog() throws IOException {
+    return Files.move(logDirectory, Files.createTempDirectory(volume, "removed").resolve("log"));
+  }
+
+  private void restoreLog(Path copy) throws IOException {
+    removeLog();
+    Files.move(copy, logDirectory);
+  }
+
+  private static NodeMetadata createMetadata() {
+    var metadata = NodeMetadata.newBuilder().setLoopCount(2);
+    metadata.getClusterMapBuilder().addShardsBuilder().addNodeIds(0);
+    metadata.getClusterMapBuilder().getMetadataBuilder().addNodeIds(0);
+    return metadata.build();
+  }
+}

@@ -1,0 +1,307 @@
+package io.cedarleaf.tx.server.loop.messaging;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.server.frame.FrameCopy;
+import io.cedarleaf.tx.server.frame.FrameReader;
+import io.cedarleaf.tx.server.frame.FrameRecord;
+import io.cedarleaf.tx.server.frame.FrameWriter;
+import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.frame.RecordRoute;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.TickTimer;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** Checks when frames leave and rounds start, on a clock that the test advances. */
+final class BatchingTest {
+  private static final int MAX_FRAME_RATE = 10_000;
+  private static final int PEER_ID = 1;
+  private static final int PEER_COUNT = 50;
+
+  private final List<FrameCopy> frames = new ArrayList<>();
+  private final List<FrameRecord> recordsToEachProcess = new ArrayList<>();
+  private final TreeSet<Long> timerNanos = new TreeSet<>();
+  private long nowNanos;
+  private long roundTripNanos = MILLISECONDS.toNanos(2);
+  private final LoopEnvironment environment = new FakeEnvironment();
+  private final LoopContext context =
+      new LoopContext(
+          new LoopIdentity(0, 0, 1, 1),
+          createMap(),
+          LoopOptions.DEFAULT.withMaxFrameRate(MAX_FRAME_RATE),
+          environment,
+          () -> {});
+  private final FrameBudget budget = new FrameBudget(context);
+  private final FrameBatcher frameBatcher = new FrameBatcher(context, environment, budget);
+  private int nodeRequestCount;
+  private final LoadGauge load = new LoadGauge(() -> nodeRequestCount);
+  private final ReplicationPacer pacer = new ReplicationPacer(context, budget);
+
+  @Test
+  void sendsLazyMessageWithTheNextFrame() {
+    sendRecord(PEER_ID, FrameBatcher.Urgency.LAZY);
+    advanceTime(39);
+    assertThat(frames).isEmpty();
+
+    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    frameBatcher.flush();
+    assertThat(frames).extracting(frame -> frame.records().size()).containsExactly(2);
+  }
+
+  @Test
+  void sendsLazyMessageAloneAfterTimeout() {
+    sendRecord(PEER_ID, FrameBatcher.Urgency.LAZY);
+    advanceTime(40);
+    assertThat(frames).hasSize(1);
+  }
+
+  @Test
+  void keepsIntervalOfPeerExceptForUrgentAppend() {
+    frameBatcher.observeFrame(PEER_ID, 5_000, /* hasPayload= */ true);
+    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    frameBatcher.flush();
+    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    frameBatcher.flush();
+    assertThat(frames).hasSize(1);
+    assertThat(timerNanos).containsExactly(MILLISECONDS.toNanos(5));
+
+    sendRecord(PEER_ID, FrameBatcher.Urgency.IMMEDIATE);
+    frameBatcher.flush();
+    assertThat(frames).extracting(frame -> frame.records().size()).containsExactly(1, 3);
+  }
+
+  @Test
+  void holdsFrameRateAndReturnsToNoDelay() {
+    sendToAllPeers(1_000);
+    frames.clear();
+    sendToAllPeers(1_000);
+    assertThat(frames.size()).isBetween(MAX_FRAME_RATE * 8 / 10, MAX_FRAME_RATE * 11 / 10);
+    assertThat(frames.getLast().intervalMicros()).isPositive();
+
+    for (int millis = 0; millis < 1_000; millis++) {
+      advanceTime(1);
+    }
+    assertThat(budget.getIntervalNanos()).isZero();
+  }
+
+  @Test
+  void neverDelaysRoundsBelowFrameRate() {
+    for (int roundCount = 0; roundCount < 1_000; roundCount++) {
+      assertThat(pacer.tryStartRound()).isTrue();
+    }
+  }
+
+  @Test
+  void spacesRoundsAboveFrameRate() {
+    sendToAllPeers(1_000);
+    timerNanos.clear();
+
+    assertThat(startRounds()).isEqualTo(2);
+    assertThat(timerNanos).containsExactly(nowNanos + budget.getDelayNanos() / 4);
+  }
+
+  @Test
+  void loneClientDoesNotMakeNodeBusy() {
+    sampleLoad(1_000);
+    assertThat(load.isBusy()).isTrue();
+    sampleLoad(1);
+    assertThat(load.isBusy()).isFalse();
+  }
+
+  @Test
+  void limitsDelayToEightRoundTrips() {
+    roundTripNanos = MICROSECONDS.toNanos(100);
+    sendToAllPeers(1_000);
+
+    assertThat(budget.getDelayNanos()).isBetween(6 * roundTripNanos, 10 * roundTripNanos);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "relay-each-process",
+      rule = "A relay passes a notice of supersession to each process of its node.")
+  void forwardsRecordWithItsOriginToEachProcess() {
+    forwardRecord(PEER_ID);
+
+    assertThat(frames.getFirst().records().getFirst().route())
+        .isEqualTo(new RecordRoute(2, PEER_ID, 0));
+    assertThat(recordsToEachProcess).hasSize(1);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "relay-separate-notice",
+      rule = "A frame that takes both connections carries no call.")
+  void sendsNoCallOnBothConnections() {
+    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    forwardRecord(PEER_ID);
+    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    frameBatcher.sendToEachProcess(PEER_ID, /* group= */ 0, new UnsafeBuffer(new byte[1]));
+    sendRecord(PEER_ID, FrameBatcher.Urgency.IMMEDIATE);
+    frameBatcher.flush();
+
+    assertThat(recordsToEachProcess)
+        .extracting(FrameRecord::kind)
+        .containsExactly(RecordKind.RAFT, RecordKind.RAFT);
+    assertThat(frames).flatExtracting(FrameCopy::records).hasSize(5);
+  }
+
+  @Test
+  void dropsRecordForUnknownNode() {
+    forwardRecord(PEER_COUNT + 1);
+
+    assertThat(frames).isEmpty();
+    assertThat(frameBatcher.getLinks()).isEmpty();
+  }
+
+  private void forwardRecord(int destinationId) {
+    var writer = new FrameWriter(ByteBufAllocator.DEFAULT);
+    writer.reserveRoutedRecord(RecordKind.RAFT, 0, 0, 2, destinationId, /* flags= */ 0);
+    writer.markToEachProcess();
+    ByteBuf frame = writer.finishFrame(2, 0);
+    var reader = new FrameReader();
+    reader.wrapFrame(frame);
+    reader.readRecord();
+    frameBatcher.forwardRecord(reader);
+    frame.release();
+    frameBatcher.flush();
+  }
+
+  private static ClusterMap createMap() {
+    ClusterMap.Builder map = ClusterMap.newBuilder();
+    for (int nodeId = 0; nodeId <= PEER_COUNT; nodeId++) {
+      map.addNodesBuilder().setNodeId(nodeId);
+    }
+    return map.build();
+  }
+
+  private void sampleLoad(int requestCount) {
+    nodeRequestCount = requestCount;
+    for (int tick = 0; tick < 40; tick++) {
+      load.tick(tick + 1);
+    }
+  }
+
+  private void sendRecord(int nodeId, FrameBatcher.Urgency urgency) {
+    frameBatcher.reserveRecord(nodeId, RecordKind.TRANSACTION, 0, 0, urgency);
+  }
+
+  private int startRounds() {
+    int roundCount = 0;
+    while (pacer.tryStartRound()) {
+      roundCount++;
+    }
+    return roundCount;
+  }
+
+  /** Offers five times the frame rate. */
+  private void sendToAllPeers(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis++) {
+      for (int nodeId = 1; nodeId <= PEER_COUNT; nodeId++) {
+        sendRecord(nodeId, FrameBatcher.Urgency.NORMAL);
+      }
+      advanceTime(1);
+    }
+  }
+
+  private void advanceTime(int millis) {
+    nowNanos += MILLISECONDS.toNanos(millis);
+    if (nowNanos % TickTimer.TICK_NANOS == 0) {
+      budget.recordRoundTrip(roundTripNanos);
+      budget.tick(nowNanos / TickTimer.TICK_NANOS);
+    }
+    context.runTask(frameBatcher::flush);
+  }
+
+  private final class FakeEnvironment implements LoopEnvironment {
+    @Override
+    public long getNowNanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public long getEpochMicros() {
+      return 0;
+    }
+
+    @Override
+    public double pollCpuUtilization() {
+      return 0;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return new SplittableRandom(1);
+    }
+
+    @Override
+    public void scheduleTurnEnd(Runnable task) {}
+
+    @Override
+    public int sumRequestCounts(int requestCount) {
+      return requestCount;
+    }
+
+    @Override
+    public void execute(Runnable task) {}
+
+    @Override
+    public void executeInBackground(Runnable task) {}
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      timerNanos.add(nowNanos + delayNanos);
+    }
+
+    @Override
+    public ByteBufAllocator getFrameAllocator() {
+      return ByteBufAllocator.DEFAULT;
+    }
+
+    @Override
+    public void sendToNode(int nodeId, ByteBuf frame) {
+      var reader = new FrameReader();
+      reader.wrapFrame(frame);
+      frames.add(FrameCopy.decodeFrame(frame));
+      if (reader.isToEachProcess()) {
+        recordsToEachProcess.addAll(frames.getLast().records());
+      }
+      frame.release();
+    }
+
+    @Override
+    public void sendToLoop(int loopIndex, ByteBuf frame) {}
+
+    @Override
+    public long getStartMapVersion() {
+      return 0;
+    }
+
+    @Override
+    public void lowerStartMapVersion(long version) {}
+
+    @Override
+    public void storeMap(ClusterMap map) {}
+
+    @Override
+    public void reportFatalError(String message, Throwable cause) {
+      throw new AssertionError(message, cause);
+    }
+  }
+}

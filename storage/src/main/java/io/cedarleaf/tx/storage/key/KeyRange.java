@@ -1,0 +1,30 @@
+package io.cedarleaf.tx.storage.key;
+
+import com.google.common.collect.Comparators;
+import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.Steps;
+
+/** The keys of one partition from start up to, but excluding, end. Both own their memory. */
+public record KeyRange(EncodedKey start, EncodedKey end) {
+  public static KeyRange of(ItemRange range) {
+    KeyRange prefixed = ofPrefix(encodeItem(range, range.prefix()));
+    EncodedKey start = Comparators.max(prefixed.start, encodeItem(range, range.start()));
+    EncodedKey end =
+        range.end().isEmpty()
+            ? prefixed.end
+            : Comparators.min(prefixed.end, encodeItem(range, range.end()));
+    return new KeyRange(start, Comparators.max(start, end));
+  }
+
+  public static KeyRange ofPrefix(EncodedKey prefix) {
+    return new KeyRange(prefix.copy(), prefix.createPrefixEnd());
+  }
+
+  public boolean containsKey(EncodedKey key) {
+    return start.compareTo(key) <= 0 && key.compareTo(end) < 0;
+  }
+
+  private static EncodedKey encodeItem(ItemRange range, String item) {
+    return EncodedKey.encodeKey(Steps.key(range.partition(), item));
+  }
+}

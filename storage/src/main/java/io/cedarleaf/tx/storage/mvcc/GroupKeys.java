@@ -1,0 +1,129 @@
+package io.cedarleaf.tx.storage.mvcc;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.proto.IndexedAbort;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The keys of one group in the metadata and final-record tables. All start with the group. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer owns its whole array.
+record GroupKeys(int group) {
+  private static final int CHECKPOINT = 1 << 24;
+  private static final int STATE_ROW = 2 << 24;
+  private static final int GARBAGE_LIST = 3 << 24;
+  private static final int STAGED_STEP = 4 << 24;
+  private static final int FINAL_RECORD_FILTER = 5 << 24;
+  private static final int TOMBSTONE_LIST = 6 << 24;
+  private static final int ABORT_INDEX = 7 << 24;
+  private static final int LOST_VALUE = 8 << 24;
+  private static final int ID_BYTES = 2 * Long.BYTES;
+
+  /** Returns the lower bound of the group's rows in every table. */
+  byte[] createStart() {
+    return Ints.toByteArray(group);
+  }
+
+  byte[] createEnd() {
+    return Ints.toByteArray(group + 1);
+  }
+
+  byte[] createCheckpointKey() {
+    return allocateKey(CHECKPOINT, 0).array();
+  }
+
+  byte[] createFilterKey() {
+    return allocateKey(FINAL_RECORD_FILTER, 0).array();
+  }
+
+  byte[] createStateKey(int table, ByteString key) {
+    ByteBuffer buffer = allocateKey(STATE_ROW, 1 + key.size()).put((byte) table);
+    key.copyTo(buffer);
+    return buffer.array();
+  }
+
+  static ShardStore.StateRow decodeStateRow(byte[] key, ByteString value) {
+    int start = Table.PREFIX_BYTES + 1;
+    return new ShardStore.StateRow(
+        key[Table.PREFIX_BYTES], ByteString.copyFrom(key, start, key.length - start), value);
+  }
+
+  byte[] createGarbageKey(long timestamp, long checkpointIndex, int listIndex) {
+    ByteBuffer buffer = allocateKey(GARBAGE_LIST, 2 * Long.BYTES + Integer.BYTES);
+    return buffer.putLong(timestamp).putLong(checkpointIndex).putInt(listIndex).array();
+  }
+
+  /** Returns the key that lists the retained tombstones of the list at garbageKey. */
+  byte[] createTombstoneListKey(byte[] garbageKey) {
+    int suffixBytes = garbageKey.length - Table.PREFIX_BYTES;
+    return allocateKey(TOMBSTONE_LIST, suffixBytes)
+        .put(garbageKey, Table.PREFIX_BYTES, suffixBytes)
+        .array();
+  }
+
+  static long getGarbageTimestamp(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(Table.PREFIX_BYTES);
+  }
+
+  /** The slot in the Bloom filter's prefix keeps a load away from most other transactions' rows. */
+  byte[] createStagedKey(TransactionId id, int stepIndex, ByteString digest) {
+    ByteBuffer buffer =
+        allocateKey(STAGED_STEP | Sharding.getSlot(id), ID_BYTES + Integer.BYTES + digest.size());
+    digest.copyTo(buffer.putLong(id.getHigh()).putLong(id.getLow()).putInt(stepIndex));
+    return buffer.array();
+  }
+
+  static boolean haveSameTransaction(byte[] stagedKey, byte[] otherKey) {
+    int length = Table.PREFIX_BYTES + ID_BYTES;
+    return Arrays.equals(stagedKey, 0, length, otherKey, 0, length);
+  }
+
+  static int getStagedIndex(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(Table.PREFIX_BYTES + ID_BYTES);
+  }
+
+  static ByteString getStagedDigest(byte[] key) {
+    int start = Table.PREFIX_BYTES + ID_BYTES + Integer.BYTES;
+    return ByteString.copyFrom(key, start, key.length - start);
+  }
+
+  /** Returns whether all replicas have this metadata row after a checkpoint at the same index. */
+  static boolean isReplicated(byte[] metadataKey) {
+    int type = metadataKey[Integer.BYTES] << 24;
+    return type == STATE_ROW || type == STAGED_STEP || type == FINAL_RECORD_FILTER;
+  }
+
+  byte[] createAbortIndexKey(long timestamp, TransactionId id) {
+    ByteBuffer buffer = allocateKey(ABORT_INDEX, Long.BYTES + ID_BYTES).putLong(timestamp);
+    return buffer.putLong(id.getHigh()).putLong(id.getLow()).array();
+  }
+
+  static IndexedAbort.Builder decodeAbortIndexKey(byte[] key) {
+    ByteBuffer buffer = ByteBuffer.wrap(key).position(Table.PREFIX_BYTES);
+    return IndexedAbort.newBuilder()
+        .setTimestamp(buffer.getLong())
+        .setId(TransactionIds.createId(buffer.getLong(), buffer.getLong()));
+  }
+
+  byte[] createLostValueKey(byte[] dataKey) {
+    return allocateKey(LOST_VALUE, dataKey.length).put(dataKey).array();
+  }
+
+  static byte[] decodeLostValueKey(byte[] key) {
+    return Arrays.copyOfRange(key, Table.PREFIX_BYTES, key.length);
+  }
+
+  byte[] createFinalKey(TransactionId id) {
+    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + ID_BYTES).putInt(group);
+    return buffer.putLong(id.getHigh()).putLong(id.getLow()).array();
+  }
+
+  private ByteBuffer allocateKey(int type, int suffixBytes) {
+    return ByteBuffer.allocate(Table.PREFIX_BYTES + suffixBytes).putInt(group).putInt(type);
+  }
+}

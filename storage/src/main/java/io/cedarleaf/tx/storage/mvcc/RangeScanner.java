@@ -1,0 +1,195 @@
+package io.cedarleaf.tx.storage.mvcc;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.storage.key.CursorScope;
+import io.cedarleaf.tx.storage.key.KeyRange;
+import io.cedarleaf.tx.storage.key.RecordKey;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of a scan, on a background thread. */
+final class RangeScanner {
+  /**
+   * Only a page with one record is larger. Saves wait while the event loop copies a page, and stock
+   * gRPC clients accept 4 MiB, including the encoding.
+   */
+  private static final int MAX_PAGE_BYTES = 3 << 20;
+
+  /** A reverse scan seeks past a key that has more rows, such as a counter's deltas. */
+  private static final int MAX_BACKWARD_STEP_COUNT = 3;
+
+  private final int group;
+  private final View view;
+  private final Cursor cursor;
+  private final RecordReader reader;
+  private final ScanRequest request;
+  private final long snapshot;
+  private final ReadResult.Builder result;
+  private int skippedCount;
+
+  RangeScanner(int group, View view, RecordReader reader, ScanRequest request) {
+    this.group = group;
+    this.view = view;
+    this.reader = reader;
+    this.request = request;
+    cursor = view.getCursor(Table.DATA);
+    snapshot = request.getSnapshot();
+    result = ReadResult.newBuilder().setSnapshot(snapshot).setKeysOnly(request.getKeysOnly());
+  }
+
+  Response scanPage() {
+    KeyRange range = KeyRange.of(ItemRange.of(request));
+    byte[] startRow = RecordKey.prependGroup(group, range.start()).getStart();
+    byte[] endRow = RecordKey.prependGroup(group, range.end()).getStart();
+    if (!request.getCursor().isEmpty()) {
+      RecordKey firstKey = decodeCursor();
+      if (firstKey == null || !range.containsKey(firstKey.toEncodedKey())) {
+        return RecordReader.createRefusal(
+            RefusalCode.INVALID_ARGUMENT, "cursor must come from a scan of the same range");
+      }
+      if (request.getReverse()) {
+        endRow = firstKey.createEnd();
+      } else {
+        startRow = firstKey.getStart();
+      }
+    }
+    if (request.getReverse()) {
+      scanBackward(startRow, endRow);
+    } else {
+      scanForward(startRow, endRow);
+    }
+    Response response = Response.newBuilder().setReadResult(result).build();
+    // The records cache their sizes, which the event loop would otherwise compute.
+    var _ = response.getSerializedSize();
+    return response;
+  }
+
+  private void scanForward(byte[] startRow, byte[] endRow) {
+    byte[] row = cursor.seek(startRow);
+    while (row != null && Arrays.compareUnsigned(row, endRow) < 0) {
+      var recordKey = RecordKey.extractFromRow(row);
+      boolean isAboveSnapshot = recordKey.getTimestamp(row) > snapshot;
+      if (!visitKey(recordKey, isAboveSnapshot ? null : row, /* isAtRow= */ true)) {
+        return;
+      }
+      row =
+          isAboveSnapshot
+              ? cursor.seek(recordKey.createBound(snapshot))
+              : reader.skipKey(recordKey, row);
+    }
+  }
+
+  private void scanBackward(byte[] startRow, byte[] endRow) {
+    byte[] row = cursor.seekBefore(endRow);
+    while (row != null && Arrays.compareUnsigned(row, startRow) >= 0) {
+      var recordKey = RecordKey.extractFromRow(row);
+      byte[] visibleRow = null;
+      for (int stepCount = 0;
+          stepCount < MAX_BACKWARD_STEP_COUNT && row != null && recordKey.containsRow(row);
+          stepCount++) {
+        visibleRow = recordKey.getTimestamp(row) <= snapshot ? row : visibleRow;
+        row = cursor.previous();
+      }
+      boolean needsSeek =
+          (row != null && recordKey.containsRow(row)) || needsCursor(recordKey, visibleRow);
+      if (!visitKey(
+          recordKey,
+          needsSeek ? reader.seekSnapshot(recordKey, snapshot) : visibleRow,
+          /* isAtRow= */ needsSeek)) {
+        return;
+      }
+      if (needsSeek) {
+        row = cursor.seekBefore(recordKey.getStart());
+      }
+    }
+  }
+
+  /** Returns whether the content of a record consists of several rows. */
+  private boolean needsCursor(RecordKey recordKey, byte @Nullable [] visibleRow) {
+    return visibleRow != null
+        && !request.getKeysOnly()
+        && recordKey.getType(visibleRow) != RecordKey.VALUE
+        && recordKey.getType(visibleRow) != RecordKey.TOMBSTONE;
+  }
+
+  /**
+   * Adds or skips a key, or ends the page before it and returns false.
+   *
+   * @param row the newest row at the snapshot, or null to skip the key
+   * @param isAtRow whether the cursor is at row. If not, it does not move.
+   */
+  private boolean visitKey(RecordKey recordKey, byte @Nullable [] row, boolean isAtRow) {
+    // mutation storage-scan-page-work: replace `++skippedCount` with `skippedCount`
+    boolean fits =
+        row == null || recordKey.getType(row) == RecordKey.TOMBSTONE
+            ? ++skippedCount <= RecordReader.MAX_SKIPPED_KEY_COUNT
+            : tryAddRecord(recordKey, row, isAtRow);
+    if (!fits) {
+      ByteString position =
+          ByteString.copyFrom(Longs.toByteArray(snapshot))
+              .concat(ByteString.copyFromUtf8(recordKey.decodeItem()));
+      result.setCursor(CursorScope.ofScan(request).encodeCursor(position));
+    }
+    return fits;
+  }
+
+  private boolean tryAddRecord(RecordKey recordKey, byte[] row, boolean isAtRow) {
+    if (result.getRecordsCount() == RecordReader.getPageSize(request.getLimit())
+        || reader.getResultBytes() > MAX_PAGE_BYTES) {
+      return false;
+    }
+    KeyRecord.Builder record = readRecord(recordKey, row, isAtRow);
+    if (result.getRecordsCount() > 0 && reader.getResultBytes() > MAX_PAGE_BYTES) {
+      return false;
+    }
+    result.addRecords(record);
+    return true;
+  }
+
+  private KeyRecord.Builder readRecord(RecordKey recordKey, byte[] row, boolean isAtRow) {
+    Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
+    reader.addResultBytes(Steps.getSizeBytes(key));
+    if (request.getKeysOnly()) {
+      return RecordReader.describeRow(key, recordKey, row);
+    }
+    if (!isAtRow) {
+      // The row is missing only if the snapshot has expired, which the caller then reports.
+      byte[] value = requireNonNullElse(view.getValue(Table.DATA, row), new byte[0]);
+      reader.addResultBytes(value.length);
+      return RecordReader.describeRow(key, recordKey, row)
+          .setValue(UnsafeByteOperations.unsafeWrap(value));
+    }
+    KeyRecord.Builder record = reader.readContent(key, recordKey, row);
+    if (record.getKind() == RecordKind.LOG) {
+      reader.readLog(record, recordKey, ByteString.EMPTY, snapshot, Limits.DEFAULT_PAGE_SIZE);
+    }
+    return record;
+  }
+
+  /** Returns the first key of the page, or null if the request's cursor is malformed. */
+  private @Nullable RecordKey decodeCursor() {
+    ByteString position = CursorScope.getPosition(request.getCursor());
+    if (position.size() < Long.BYTES || !position.substring(Long.BYTES).isValidUtf8()) {
+      return null;
+    }
+    return RecordKey.encodeKey(
+        group, Steps.key(request.getPartition(), position.substring(Long.BYTES).toStringUtf8()));
+  }
+}

@@ -1,0 +1,53 @@
+package io.cedarleaf.tx.storage.runtime;
+
+import java.io.IOException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+
+/** Runs blocking tasks until one of them fails, which is fatal, or until it is closed. */
+public final class BackgroundTasks {
+  /** Blocking work. */
+  public interface Task {
+    void run() throws IOException;
+  }
+
+  private final StorageEnvironment environment;
+  private final ReadWriteLock runningLock = new ReentrantReadWriteLock();
+  private volatile boolean stopped;
+
+  public BackgroundTasks(StorageEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Runs task on a background thread. */
+  public void submitTask(Task task) {
+    environment.executeInBackground(() -> runTask(task));
+  }
+
+  /** Runs task on the calling thread, which must be a background thread. */
+  public void runTask(Task task) {
+    try {
+      runningLock.readLock().lock();
+      try {
+        if (!stopped) {
+          task.run();
+        }
+      } finally {
+        runningLock.readLock().unlock();
+      }
+    } catch (IOException | RuntimeException | Error error) {
+      stopped = true;
+      environment.reportFatalError(error);
+    }
+  }
+
+  /** Waits for the running tasks and discards later ones. */
+  public void close() {
+    runningLock.writeLock().lock();
+    try {
+      stopped = true;
+    } finally {
+      runningLock.writeLock().unlock();
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package io.cedarleaf.tx.storage.shard;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.proto.IndexedAbort;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored state of one replica, as its state machine uses it.
+ *
+ * <p>All methods and callbacks run on the replica's event loop and never block. A load sees every
+ * write made before the call and possibly later ones, at one consistent point. Its callback runs in
+ * a later task, in no particular order with other callbacks.
+ *
+ * <p>Writes copy their arguments and read nothing. After a crash the store holds a checkpoint, all
+ * writes before it and some later ones, and the log is replayed from that checkpoint; no head may
+ * be loaded before that ends. State rows change only as part of a checkpoint, atomically with its
+ * applied index.
+ */
+public interface ShardStore {
+  /**
+   * The newest state of a key. A deleted key has kind ABSENT and the deletion's timestamp as its
+   * version, until garbage collection makes that 0. total and unfoldedCount describe a counter; the
+   * latter estimates the adds that no fold covers.
+   */
+  record Head(RecordKind kind, long version, long total, int unfoldedCount) {
+    public static final Head NEVER_WRITTEN = new Head(RecordKind.ABSENT, 0, 0, 0);
+  }
+
+  /** A row of the state that a state machine also keeps in memory. table is from 0 to 127. */
+  record StateRow(int table, ByteString key, ByteString value) {}
+
+  /** previousKind and previousVersion describe the replaced record, which becomes garbage. */
+  void putValue(
+      EncodedKey key,
+      long timestamp,
+      ValueSlice value,
+      RecordKind previousKind,
+      long previousVersion);
+
+  /** Deletes the key. Adds or appends of the same transaction may follow. */
+  void putTombstone(EncodedKey key, long timestamp);
+
+  /** Like putTombstone, for a key that may hold a log. */
+  void putLogTombstone(EncodedKey key, long timestamp);
+
+  /** Removes a log's entries up to the one at position, which no earlier trim has removed. */
+  void putTrim(EncodedKey key, long timestamp, EntryPosition position);
+
+  /** Finds the newest entry of a log that is at or before through, or has keptCount newer ones. */
+  void findTrimPosition(
+      EncodedKey key,
+      EntryPosition through,
+      OptionalInt keptCount,
+      Consumer<Optional<EntryPosition>> callback);
+
+  /** Adds of one counter may arrive out of timestamp order. */
+  void putDelta(EncodedKey key, long timestamp, long idHigh, long idLow, long amount);
+
+  /** Appends to one log may arrive out of timestamp order. */
+  void putLogEntry(
+      EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value);
+
+  /** Records that the adds up to and including timestamp, which is that of an add, sum to total. */
+  void foldCounter(EncodedKey key, long timestamp, long total);
+
+  /** Discards the heads in memory. Must precede writes that may repeat earlier ones. */
+  void invalidateHeads();
+
+  /**
+   * Declares that no commit so far is above timestamp, except for those that replay will repeat. A
+   * later append then determines its log's head without a load.
+   */
+  void setNewestCommitTimestamp(long timestamp);
+
+  /** Returns the key's head if it is in memory, which it mostly is after a write or a load. */
+  @Nullable Head findHead(EncodedKey key);
+
+  /** Unlike other loads, its result includes exactly the writes made before the callback. */
+  void loadHead(EncodedKey key, Consumer<Head> callback);
+
+  /**
+   * Returns the key's newest write at or below snapshot, if it is in memory. The result is valid
+   * until the next call of any method of a store on this loop.
+   */
+  @Nullable CachedRow findNewestRow(EncodedKey key, long snapshot);
+
+  /**
+   * Finds a key in the range whose newest write, a deletion included, is above snapshot. The result
+   * has the key, the kind and that write's timestamp as its version. The search may end without a
+   * callback after timeoutMillis.
+   */
+  void findWriteSince(
+      KeyRange range, long snapshot, int timeoutMillis, Consumer<Optional<KeyRecord>> callback);
+
+  /**
+   * Reads at request.snapshot, which is set. The response has a read_result, or a refusal for a
+   * malformed cursor or a result above the size limit. Logs are shortened to fit that limit.
+   */
+  default void readRecords(ReadRequest request, Consumer<Response> callback) {
+    readRecords(request, /* reservedBytes= */ 0, Limits.MAX_TIMEOUT_MILLIS, callback);
+  }
+
+  /**
+   * reservedBytes of the size limit are for records that the caller adds to the result. A read that
+   * has waited for timeoutMillis is refused as UNAVAILABLE.
+   */
+  void readRecords(
+      ReadRequest request, long reservedBytes, int timeoutMillis, Consumer<Response> callback);
+
+  /**
+   * Like readRecords; skips a bounded number of absent keys, so a page with a cursor may be empty.
+   * A scan cursor starts with the snapshot as 8 big-endian bytes, which the store writes and does
+   * not check.
+   */
+  void scanRecords(ScanRequest request, int timeoutMillis, Consumer<Response> callback);
+
+  void putFinalRecord(TransactionId id, FinalRecord finalRecord);
+
+  /** Like putFinalRecord, for a committed transaction, without allocation. */
+  void putCommitRecord(long idHigh, long idLow, long fingerprint, long commitTimestamp);
+
+  /** Returns false if the transaction has no final record, as it does for most new IDs. */
+  boolean mayHaveFinalRecord(long idHigh, long idLow);
+
+  void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback);
+
+  void deleteFinalRecord(TransactionId id);
+
+  void indexAbort(long timestamp, TransactionId id);
+
+  void unindexAbort(long timestamp, TransactionId id);
+
+  /** Loads about sizeBytes of the aborts indexed at or below maxTimestamp, oldest first. */
+  void loadIndexedAborts(long maxTimestamp, int sizeBytes, Consumer<List<IndexedAbort>> callback);
+
+  /** Reads the next records of the whole shard at snapshot. Any bytes are a safe cursor. */
+  void readRecordPage(
+      long snapshot, ByteString cursor, int sizeBytes, Consumer<BackupPage> callback);
+
+  /** Reads the next final records, in the unsigned order of their IDs. */
+  void readOutcomePage(ByteString cursor, int sizeBytes, Consumer<BackupPage> callback);
+
+  void putStagedStep(TransactionId id, int stepIndex, ByteString digest, Step step);
+
+  void deleteStagedStep(TransactionId id, int stepIndex, ByteString digest);
+
+  /**
+   * Returns the transaction's staged steps on this shard, with content, in index order. filter
+   * selects them by step index and digest, on another thread.
+   */
+  void loadStagedSteps(
+      TransactionId id,
+      BiPredicate<Integer, ByteString> filter,
+      Consumer<List<StagedStep>> callback);
+
+  /**
+   * Like loadStagedSteps, but charges the steps and the caller's heldBytes to the memory budget.
+   * The response has an outcome with the steps, or a refusal.
+   */
+  void inspectStagedSteps(
+      TransactionId id,
+      BiPredicate<Integer, ByteString> filter,
+      long heldBytes,
+      Consumer<Response> callback);
+
+  /** Copies row, so its value may be a view of memory that the caller reuses. */
+  void putStateRow(StateRow row);
+
+  void deleteStateRow(int table, ByteString key);
+
+  void loadStateRows(Consumer<List<StateRow>> callback);
+
+  /**
+   * Permits the removal of whatever no read at or above horizon needs, except for a key's newest
+   * tombstone if that is above tombstoneHorizon. Called about once a second; the work is paced and
+   * happens in the background.
+   */
+  void collectGarbage(long horizon, long tombstoneHorizon);
+}

@@ -1,0 +1,376 @@
+package io.cedarleaf.tx.transaction.rpc;
+
+import static com.google.common.base.Verify.verify;
+import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.LeaderHint;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Delivers calls to shard leaders, at least once. It follows redirects, probes a shard's replicas
+ * while a call is overdue, and resends when the leader changes or a call stays unanswered.
+ */
+public final class ShardRpcClient {
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** No follower replaces a silent leader sooner than this. */
+  private static final long ELECTION_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final long RESEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+  private static final int MAX_RESEND_DOUBLINGS = 3;
+  private static final int MIN_RESENDS_PER_CHECK = 2;
+
+  /** Extends the resend timeout by the time that a call takes at 10 MB/s. */
+  private static final long RESEND_NANOS_PER_BYTE = 100;
+
+  private static final Call PROBE = Call.newBuilder().setProbe(Empty.getDefaultInstance()).build();
+
+  /** Receives the first reply of a leader. */
+  public interface Callback {
+    /** inDoubt is set if another send of the call went unanswered and may still be executed. */
+    void accept(Reply reply, boolean inDoubt);
+  }
+
+  /** A rare call, whose body and reply are protocol buffers. */
+  private static final class ProtobufCall extends PendingCall {
+    private final Supplier<Call> call;
+    private final BooleanSupplier isActive;
+    private final Callback callback;
+
+    ProtobufCall(Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
+      this.call = call;
+      this.isActive = isActive;
+      this.callback = callback;
+    }
+
+    @Override
+    protected boolean isActive() {
+      return isActive.getAsBoolean();
+    }
+
+    @Override
+    protected void send() {
+      sendCall(call.get());
+    }
+
+    @Override
+    protected void onReply(TransactionMessage reply) {
+      callback.accept(reply.getReply(), isInDoubt());
+    }
+  }
+
+  public final Messenger messenger;
+
+  private final ProtocolContext context;
+
+  private final Long2ObjectHashMap<PendingCall> callsById = new Long2ObjectHashMap<>();
+  private final List<Route> routes = new ArrayList<>();
+
+  /** Includes every shard that has calls, so that an idle tick does not visit all routes. */
+  private final BitSet activeShards = new BitSet();
+
+  private final long probeCallId;
+  private long tickCount;
+
+  public ShardRpcClient(ProtocolContext context, Messenger messenger) {
+    this.context = context;
+    this.messenger = messenger;
+    this.probeCallId = context.allocateCallId();
+    long replyNanos = context.getNowNanos() - PROBE_INTERVAL_NANOS;
+    for (int shard = 0; shard < context.shardMap.getShardCount(); shard++) {
+      int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
+      routes.add(new Route(shard, preferredLeaderId, messenger, replyNanos));
+    }
+    forgetLostLeaders();
+  }
+
+  /** Searches for the leader of each shard whose known one precedes a data loss in the map. */
+  public void forgetLostLeaders() {
+    for (Route route : routes) {
+      if (route.term < context.getLossTerm(route.shard)) {
+        route.term = context.getLossTerm(route.shard) - 1;
+        route.serving = false;
+      }
+    }
+  }
+
+  public int getLeaderId(int shard) {
+    return routes.get(shard).leaderId;
+  }
+
+  /** Returns the load in percent that the leader of shard has reported last. */
+  public int getLoad(int shard) {
+    return routes.get(shard).load;
+  }
+
+  /** Returns whether the leader of shard has answered a call within the last durationNanos. */
+  public boolean hasReplied(int shard, long durationNanos) {
+    return !context.hasPassed(routes.get(shard).replyNanos + durationNanos);
+  }
+
+  /** Returns whether calls to shard have waited longer than a failover takes, without any reply. */
+  public boolean isUnresponsive(int shard) {
+    return routes.get(shard).isUnresponsive();
+  }
+
+  /** Returns for how long this loop has known the leader of shard. */
+  public long getLeaderAgeNanos(int shard) {
+    return context.getNowNanos() - routes.get(shard).leaderNanos;
+  }
+
+  /** Requests a reply from the leader of shard, unless one is recent or a call is pending. */
+  public void probeIfSilent(int shard, long durationNanos) {
+    if (routes.get(shard).oldestCall == null && !hasReplied(shard, durationNanos)) {
+      long deadlineNanos = context.getNowNanos() + durationNanos;
+      call(shard, PROBE, () -> !context.hasPassed(deadlineNanos), _ -> {});
+    }
+  }
+
+  /** Adopts an announced leader, unless a later one is known. */
+  public void updateLeader(int shard, int leaderId, long term) {
+    Route route = routes.get(shard);
+    if (term > route.term) {
+      setLeader(route, leaderId, term);
+    }
+  }
+
+  /** Returns the known leaders that are not the preferred ones. */
+  public List<LeaderHint> listMovedLeaders() {
+    return routes.stream()
+        .filter(route -> route.leaderId != context.map.getShards(route.shard).getNodeIds(0))
+        .filter(route -> route.term > 0 && route.serving)
+        .map(
+            route ->
+                LeaderHint.newBuilder()
+                    .setShard(route.shard)
+                    .setNodeId(route.leaderId)
+                    .setTerm(route.term)
+                    .build())
+        .toList();
+  }
+
+  /** Starts to search for the next leader of each shard that nodeId led. */
+  public void reportNodeDown(int nodeId) {
+    routes.forEach(route -> route.serving &= route.leaderId != nodeId);
+  }
+
+  /** Sends call until a leader replies or isActive turns false. call is evaluated for each send. */
+  public void call(int shard, Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
+    startCall(shard, new ProtobufCall(call, isActive, callback));
+  }
+
+  public void call(int shard, Call call, BooleanSupplier isActive, Consumer<Reply> callback) {
+    call(shard, () -> call, isActive, (reply, _) -> callback.accept(reply));
+  }
+
+  /** Sends pending, which must not be pending already, until a leader replies. */
+  public void startCall(int shard, PendingCall pending) {
+    verify(pending.route == null, "the call to shard=%s is pending already", shard);
+    Route route = routes.get(shard);
+    pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos();
+    pending.timeoutCount = 0;
+    pending.inDoubt = false;
+    assignCallId(pending);
+    route.addCall(pending);
+    activeShards.set(shard);
+    if (route.serving) {
+      sendCall(route, pending);
+    }
+  }
+
+  /** Ensures that pending is not sent again and gets no reply. It need not be pending. */
+  public void cancelCall(PendingCall pending) {
+    if (pending.route != null) {
+      pending.route.removeCall(pending);
+      callsById.remove(pending.callId);
+    }
+  }
+
+  private void assignCallId(PendingCall pending) {
+    pending.targetNodeId = PendingCall.NOT_SENT;
+    pending.callId = context.allocateCallId();
+    callsById.put(pending.callId, pending);
+  }
+
+  /**
+   * Sends a call once, to the presumed leader. Returns the buffer as PendingCall.reserveCall does.
+   */
+  public MutableDirectBuffer reserveOneWayCall(
+      int shard, MessageType type, int bodyLength, boolean isLazy) {
+    return messenger.reserveCall(
+        getLeaderId(shard), shard, context.allocateCallId(), type, bodyLength, isLazy);
+  }
+
+  public void receiveReply(int sourceNodeId, TransactionMessage reply) {
+    Route route = routes.get(reply.getGroup());
+    long callId = reply.getCallId();
+    if (reply.getReply().hasNotLeader()) {
+      receiveRedirect(route, sourceNodeId, reply);
+      return;
+    }
+    // mutation loss-drop-reply: replace condition with `false`
+    if (reply.getTerm() < context.getLossTerm(route.shard)) {
+      return;
+    }
+    PendingCall pending = callsById.remove(callId);
+    if (pending != null) {
+      route.removeCall(pending);
+      if (pending.timeoutCount > 0
+          && !context.hasPassed(pending.sentNanos + RESEND_TIMEOUT_NANOS)) {
+        route.recoveredCallCount++;
+      }
+    }
+    if (sourceNodeId == route.leaderId) {
+      route.replyNanos = context.getNowNanos();
+      route.load = reply.getLoad();
+    }
+    // If a group has started from old disks, a silent leader may have had a higher term.
+    if (reply.getTerm() > route.term
+        || (callId == probeCallId
+            && (reply.getTerm() == route.term || !route.serving || route.isUnresponsive()))) {
+      setLeader(route, sourceNodeId, reply.getTerm());
+    }
+    if (pending != null && pending.isActive()) {
+      pending.onReply(reply);
+    }
+  }
+
+  private void receiveRedirect(Route route, int sourceNodeId, TransactionMessage reply) {
+    PendingCall pending = callsById.get(reply.getCallId());
+    boolean refused = pending != null && pending.targetNodeId == sourceNodeId;
+    if (pending != null && refused) {
+      // Under the same ID, a duplicate of this redirect would count as the next send's answer.
+      // mutation transaction-redirect-id: replace statement with `pending.targetNodeId =
+      // PendingCall.NOT_SENT;`
+      callsById.remove(pending.callId);
+      // mutation transaction-redirect-id: delete statement
+      assignCallId(pending);
+    }
+    int leaderId = reply.getReply().getNotLeader();
+    if (leaderId >= 0 && reply.getTerm() > route.term) {
+      setLeader(route, leaderId, reply.getTerm());
+    } else if (pending != null && refused) {
+      // A send for an earlier term says nothing about the leader of the present one.
+      if (sourceNodeId == route.leaderId && pending.sentTerm == route.term) {
+        route.serving = false;
+      } else if (route.serving && pending.isActive()) {
+        sendCall(route, pending);
+      }
+    }
+  }
+
+  /** Sends the calls that no leader has, and after a change of leader all others too. */
+  private void setLeader(Route route, int leaderId, long term) {
+    boolean changed = leaderId != route.leaderId || (term != route.term && route.term != 0);
+    if (changed) {
+      route.leaderNanos = context.getNowNanos();
+    }
+    route.leaderId = leaderId;
+    route.term = term;
+    route.serving = true;
+    for (PendingCall pending = route.oldestCall; pending != null; pending = pending.next) {
+      if ((changed || pending.targetNodeId == PendingCall.NOT_SENT) && pending.isActive()) {
+        // The backoff was for the previous leader.
+        pending.timeoutCount = 0;
+        sendCall(route, pending);
+      }
+    }
+  }
+
+  private void sendCall(Route route, PendingCall pending) {
+    if (pending.targetNodeId != PendingCall.NOT_SENT) {
+      pending.inDoubt = true;
+      context.countEvent(Event.CALL_RESENT);
+    }
+    pending.targetNodeId = route.leaderId;
+    pending.sentTerm = route.term;
+    pending.sentNanos = context.getNowNanos();
+    pending.send();
+  }
+
+  private long getProbeIntervalNanos() {
+    return PROBE_INTERVAL_NANOS * context.getIntervalFactor();
+  }
+
+  public void tick() {
+    boolean leaderSearchDue = ++tickCount % context.getIntervalFactor() == 0;
+    for (int shard = activeShards.nextSetBit(0);
+        shard >= 0;
+        shard = activeShards.nextSetBit(shard + 1)) {
+      Route route = routes.get(shard);
+      if (route.oldestCall == null) {
+        activeShards.clear(shard);
+        continue;
+      }
+      route.recordWait(context.getNowNanos());
+      long overdueNanos = context.hasPassed(route.nextProbeNanos) ? checkCalls(route) : -1;
+      // The first probe corrects a stale route. Until an election can have happened, more would
+      // only add to the load that makes a leader slow.
+      long silenceNanos =
+          Math.min(
+              overdueNanos, context.getNowNanos() - route.replyNanos - getProbeIntervalNanos());
+      boolean firstProbe = silenceNanos >= 0 && silenceNanos < getProbeIntervalNanos();
+      if (firstProbe
+          || silenceNanos >= ELECTION_DELAY_NANOS
+          || (!route.serving && leaderSearchDue)) {
+        for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
+          messenger.sendCall(nodeId, route.shard, probeCallId, PROBE);
+        }
+      }
+    }
+  }
+
+  /**
+   * Of the overdue calls, drops the inactive ones and resends those that timed out. Returns the
+   * longest time by which a call is overdue, or -1.
+   */
+  private long checkCalls(Route route) {
+    long nowNanos = context.getNowNanos();
+    route.nextProbeNanos = nowNanos + getProbeIntervalNanos();
+    // A late call is rarely lost, and a slow leader must not get all of them twice.
+    int resendCredit = MIN_RESENDS_PER_CHECK + 2 * route.recoveredCallCount;
+    route.recoveredCallCount = 0;
+    long overdueNanos = -1;
+    PendingCall next = route.oldestCall;
+    while (next != null && nowNanos - next.dueNanos >= 0) {
+      PendingCall pending = next;
+      next = pending.next;
+      if (!pending.isActive()) {
+        cancelCall(pending);
+        continue;
+      }
+      long waitNanos = nowNanos - pending.sentNanos;
+      overdueNanos = Math.max(overdueNanos, nowNanos - pending.dueNanos);
+      // A congested or local leader is more likely to be working on the call than to have lost it.
+      boolean isLossUnlikely =
+          route.load >= HIGH_LOAD || route.leaderId == context.environment.getNodeId();
+      int doublingCount = pending.timeoutCount + (isLossUnlikely ? MAX_RESEND_DOUBLINGS : 0);
+      long timeoutNanos = RESEND_TIMEOUT_NANOS << Math.min(doublingCount, MAX_RESEND_DOUBLINGS);
+      if (route.serving
+          && resendCredit > 0
+          && pending.targetNodeId != PendingCall.NOT_SENT
+          && waitNanos >= timeoutNanos
+          && waitNanos - timeoutNanos >= pending.sentBytes * RESEND_NANOS_PER_BYTE) {
+        resendCredit--;
+        pending.timeoutCount++;
+        sendCall(route, pending);
+      }
+    }
+    return overdueNanos;
+  }
+}

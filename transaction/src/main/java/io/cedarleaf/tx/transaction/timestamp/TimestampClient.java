@@ -1,0 +1,261 @@
+package io.cedarleaf.tx.transaction.timestamp;
+
+import io.cedarleaf.tx.transaction.rpc.Messenger;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.sbe.RelayReplyDecoder;
+import io.cedarleaf.tx.transaction.sbe.RelayReplyEncoder;
+import io.cedarleaf.tx.transaction.sbe.TimestampCallDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Fetches one timestamp for all callers that were waiting when the request left. Other loops and
+ * nodes can be among those callers, which makes this loop their relay.
+ */
+public final class TimestampClient {
+  private static final int MAX_ROUND_COUNT = 16;
+  private static final long RESEND_TIMEOUT_MILLIS = 20;
+
+  /** One request, and those who waited when it was first sent. Reusable. */
+  private static final class Round {
+    final ArrayDeque<TimestampWaiter> waiters = new ArrayDeque<>();
+
+    /** The other loops, of this node or another, that have asked this one. */
+    final List<Responder> requesters = new ArrayList<>();
+
+    final TimestampQuorum quorum = new TimestampQuorum();
+    long callId;
+
+    /** One reply per loop suffices, because it also ends that loop's earlier rounds. */
+    void addRequester(Responder responder) {
+      for (int index = 0; index < requesters.size(); index++) {
+        Responder earlier = requesters.get(index);
+        if (earlier.nodeId() == responder.nodeId()
+            && earlier.loopIndex() == responder.loopIndex()) {
+          requesters.set(index, responder);
+          return;
+        }
+      }
+      requesters.add(responder);
+    }
+  }
+
+  private final ProtocolContext context;
+  private final TimestampSender sender;
+  private final TimestampCallDecoder callDecoder = new TimestampCallDecoder();
+  private final RelayReplyDecoder relayDecoder = new RelayReplyDecoder();
+  private final RelayReplyEncoder relayEncoder = new RelayReplyEncoder();
+  private final IntArrayList confirmingIds = new IntArrayList();
+  private final ArrayDeque<Round> freeRounds = new ArrayDeque<>();
+
+  /** Oldest first. */
+  private final ArrayDeque<Round> sentRounds = new ArrayDeque<>();
+
+  private Round nextRound = new Round();
+  private long nextRoundNanos;
+  private boolean turnRequested;
+  private long resendNanos;
+  private long newestTimestamp;
+  private long residueStart = Long.MAX_VALUE;
+
+  public TimestampClient(ProtocolContext context, Messenger messenger) {
+    this.context = context;
+    this.sender = new TimestampSender(context, messenger);
+    this.nextRoundNanos = context.getNowNanos();
+  }
+
+  public long getNewestTimestamp() {
+    return newestTimestamp;
+  }
+
+  /** Returns the oracle's MetadataState.residue_start, or Long.MAX_VALUE before the first fetch. */
+  public long getResidueStart() {
+    return residueStart;
+  }
+
+  /** Must be called when the map has changed. */
+  public void updateRoute() {
+    sender.updateRoute();
+  }
+
+  /** Takes note of a timestamp that another loop has accepted. */
+  public void learnTimestamp(long oracleTimestamp) {
+    newestTimestamp = Math.max(newestTimestamp, oracleTimestamp);
+    reportUsedTimestamp(oracleTimestamp);
+  }
+
+  /**
+   * Makes later requests tell the oracle of a stored timestamp. It is above that already, unless an
+   * operator has trusted an old disk of the metadata group.
+   */
+  public void reportUsedTimestamp(long timestamp) {
+    sender.raiseBounds(timestamp, 0);
+  }
+
+  /** Makes later requests ask the oracle to skip past ceiling, which it may do only in part. */
+  public void reportReadCeiling(long ceiling) {
+    sender.raiseBounds(0, ceiling);
+  }
+
+  /**
+   * Calls back with a timestamp above every timestamp that anyone had acknowledged before this
+   * call.
+   */
+  public void fetchTimestamp(TimestampWaiter waiter) {
+    nextRound.waiters.add(waiter);
+  }
+
+  public void fetchTimestamp(BooleanSupplier isActive, LongConsumer callback) {
+    fetchTimestamp(
+        new TimestampWaiter() {
+          @Override
+          public boolean isActive() {
+            return isActive.getAsBoolean();
+          }
+
+          @Override
+          public void onTimestamp(long oracleTimestamp) {
+            callback.accept(oracleTimestamp);
+          }
+        });
+  }
+
+  /**
+   * Answers a RELAY_TIMESTAMP message. A round that is already sent may bring too old a timestamp.
+   */
+  public void relayTimestamp(TransactionMessage message, Responder responder) {
+    TimestampCallDecoder call =
+        callDecoder.wrap(
+            message.getBuffer(), message.getBodyOffset(), callDecoder.sbeBlockLength(), 0);
+    // mutation transaction-timestamp-relay-used-timestamp: replace `call.usedTimestamp()` with `0`
+    sender.raiseBounds(call.usedTimestamp(), call.readCeiling());
+    // mutation transaction-timestamp-relay-order: replace statement with `(sentRounds.isEmpty() ?
+    // nextRound : sentRounds.getLast()).addRequester(responder);`
+    nextRound.addRequester(responder);
+  }
+
+  public void finishTurn() {
+    if ((nextRound.waiters.isEmpty() && nextRound.requesters.isEmpty())
+        || sentRounds.size() >= MAX_ROUND_COUNT) {
+      return;
+    }
+    boolean isPaced = sender.getRoute().isPaced();
+    if (context.hasPassed(nextRoundNanos) || (sentRounds.isEmpty() && !isPaced)) {
+      sendNextRound();
+    } else if (isPaced && !turnRequested) {
+      turnRequested = true;
+      context.environment.requestTurn(nextRoundNanos - context.getNowNanos());
+    }
+  }
+
+  private void sendNextRound() {
+    if (sentRounds.isEmpty()) {
+      resendNanos = computeResendNanos();
+    }
+    nextRound.callId = context.allocateCallId();
+    sender.sendRequest(nextRound.callId);
+    sentRounds.add(nextRound);
+    nextRound = freeRounds.isEmpty() ? new Round() : freeRounds.removeLast();
+    nextRoundNanos = context.getNowNanos() + sender.getRoute().intervalNanos();
+    turnRequested = false;
+  }
+
+  public void tick() {
+    if (!sentRounds.isEmpty() && context.hasPassed(resendNanos)) {
+      resendNanos = computeResendNanos();
+      nextRound.waiters.removeIf(waiter -> !waiter.isActive());
+      sender.resendRequest(sentRounds.getLast().callId);
+    }
+  }
+
+  public void receiveReply(int sourceNodeId, TransactionMessage reply) {
+    if (reply.getType() == MessageType.RELAYED_TIMESTAMP) {
+      sender.recordRelayReply(sourceNodeId);
+    }
+    for (Round round : sentRounds) {
+      if (round.callId == reply.getCallId()) {
+        receiveRoundReply(sourceNodeId, round, reply);
+        return;
+      }
+    }
+  }
+
+  private void receiveRoundReply(int sourceNodeId, Round round, TransactionMessage reply) {
+    if (reply.getType() == MessageType.RELAYED_TIMESTAMP) {
+      relayDecoder.wrap(reply.getBuffer(), reply.getBodyOffset(), relayDecoder.sbeBlockLength(), 0);
+      if (matchesKnownLosses(relayDecoder.lossVersion())) {
+        residueStart = relayDecoder.residueStart();
+        finishRounds(round, relayDecoder.oracleTimestamp());
+      }
+    } else if (reply.getType() == MessageType.TIMESTAMP) {
+      round.quorum.addReply(sourceNodeId, reply);
+      if (round.quorum.findConfirmingNodes(confirmingIds)
+          && matchesKnownLosses(round.quorum.getLossVersion())) {
+        context.countEvent(Event.TIMESTAMP_FETCHED);
+        if (round.quorum.hasSlowReply()) {
+          sender.selectAllReplicas();
+        } else {
+          sender.recordConfirmation(confirmingIds);
+        }
+        residueStart = round.quorum.getResidueStart();
+        finishRounds(round, round.quorum.getOracleTimestamp());
+      }
+    }
+  }
+
+  /**
+   * With an older map, this loop would trust a leader whose commits a recovery has discarded. With
+   * a newer one, the timestamp may be from such a leader. In both cases the request is resent.
+   */
+  private boolean matchesKnownLosses(long lossVersion) {
+    // mutation loss-timestamp-version: replace `==` with `>=`
+    return lossVersion == context.map.getLossVersion();
+  }
+
+  /** The timestamp of answered is new enough for the earlier rounds too, but not for later ones. */
+  private void finishRounds(Round answered, long oracleTimestamp) {
+    learnTimestamp(oracleTimestamp);
+    resendNanos = computeResendNanos();
+    // mutation transaction-timestamp-later-round: replace condition with `!sentRounds.isEmpty()`
+    while (sentRounds.contains(answered)) {
+      finishRound(sentRounds.remove(), oracleTimestamp);
+    }
+  }
+
+  private void finishRound(Round round, long oracleTimestamp) {
+    for (Responder responder : round.requesters) {
+      context.countEvent(Event.TIMESTAMP_RELAYED);
+      MutableDirectBuffer buffer =
+          responder.reserveReply(MessageType.RELAYED_TIMESTAMP, RelayReplyEncoder.BLOCK_LENGTH);
+      relayEncoder
+          .wrap(buffer, TransactionMessage.BODY_OFFSET)
+          .oracleTimestamp(oracleTimestamp)
+          .residueStart(residueStart)
+          .lossVersion(context.map.getLossVersion());
+    }
+    while (!round.waiters.isEmpty()) {
+      TimestampWaiter waiter = round.waiters.remove();
+      if (waiter.isActive()) {
+        waiter.onTimestamp(oracleTimestamp);
+      }
+    }
+    round.requesters.clear();
+    round.quorum.clear();
+    freeRounds.add(round);
+  }
+
+  /** Few nodes ask the oracle itself, so they can look for its new leader at the full rate. */
+  private long computeResendNanos() {
+    int factor = sender.getRoute().relayIds().isEmpty() ? 1 : context.getIntervalFactor();
+    return context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS * factor);
+  }
+}

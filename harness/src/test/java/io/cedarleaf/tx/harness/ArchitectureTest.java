@@ -5,6 +5,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -80,6 +81,22 @@ class ArchitectureTest {
     for (int index = 1; index < MODULES.size(); index++) {
       checkDependencies(MODULES.get(index), MODULES.subList(index + 1, MODULES.size()));
     }
+  }
+
+  @Test
+  void packagesHaveNoDependencyCycles() {
+    slices().matching(ROOT + "(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void onlySimulationUsesStorageFakes() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(ROOT + "simulation..", ROOT + "storage.fake")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(ROOT + "storage.fake")
+        .check(CLASSES);
   }
 
   @Test

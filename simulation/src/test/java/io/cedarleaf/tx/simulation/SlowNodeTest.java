@@ -53,7 +53,7 @@ class SlowNodeTest {
     assertRoutesAround(fault, nodeId, 25);
   }
 
-  /** Nodes 0 to 2 hold the oracle, and nodes 4, 6, 11 and 13 relay its ticks. */
+  /** Nodes 0 to 2 hold the oracle, and nodes 4, 6, 11 and 13 relay its timestamps. */
   @ParameterizedTest
   @CsvSource({"DELAY, 4", "STARVED_CPU, 1"})
   void routesAroundARelayOrAFollowerOfTheOracle(SlowFault fault, int nodeId) {

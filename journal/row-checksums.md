@@ -73,6 +73,20 @@ Hashing them at the upgrade would read all data. Until then a copy outside a row
 In a loop on one core of an AMD EPYC virtual machine, a CRC-32C took 10 ns for 64 bytes and about 100 ns for 2 KiB, and the content hash 1.4 µs. A save has five more CRC passes over its note and
 one hash, so about 1.9 µs, and some 80 short checksums, about 0.8 µs. That estimate is 0.9% of the headline's 310 µs. A staged step also costs one more SHA-256, and a snapshot's receiver hashes each blob.
 
+**That estimate was too low.** `tools/storage-benchmark cedarleaf 150` compared `c425ddf1`, with the index fix below, to its parent. The runs were simultaneous pairs on a busy machine, and one save in three computed the hash.
+
+| | Before | After |
+|---|---:|---:|
+| Loop CPU per save, µs | 34.7; 38.3; 36.0 | 39.9; 43.8; 41.8 |
+| All CPU per save, µs | 91.6; 100.0; 92.0 | 95.2; 101.0; 102.3 |
+| Bytes written per save and replica | 3,497; 3,438; 3,481 | 3,315; 3,260; 3,468 |
+
+So the store alone costs about 5 µs more on the loop. With about 1 µs estimated for steps, entries and intents, that is 2% of a save, the budget of all safety changes together.
+The excess was not profiled. A guess is cache misses in the index, where each lookup now reads whole slots, the previous version and the small value. The written bytes vary more between runs than the 40 that are added, and no run reached a compaction.
+
+`tools/benchmark/headline` at 1,500 saves/s could resolve neither cost, since syncs dominate at that rate. Two runs of 0.7.0 took 2,030 and 2,051 µs and wrote 53 and 157 KB per save.
+One run of `4251fd4b`, which also has the new log headers, took 1,934 µs and wrote 44 KB. All three passed verification.
+
 ## What went wrong
 
 - One setter of the index entry bypassed the checksum, so every second append to a log cleared the index. The tests that had been run all passed, because a cleared cache gives right answers. The test that flips

@@ -47,7 +47,7 @@ for latency, and it is on the path of every save.
 | `storage.key` below `wal` | It is above `kv`, because a row's key names its table. `ShardStore` and `CachedRow` needed their own package between `index` and `key` |
 | `MemoryStore` and `MemoryDirectory` in the harness | The tests of `storage` use them, and they use `storage`, which Maven refuses as a cycle. They are the package `storage.fake`, in a second jar of that module |
 
-Splitting has a price in Java: 466 declarations in 80 files became public.
+Splitting has a price in Java: 465 declarations in 80 files became public.
 
 `ShardMap` only prepares for splits. It owns every lookup, and a new cluster's map stores the metadata group's number.
 That number still equals the shard count, and arrays indexed by shard still assume that shards are numbered from 0

@@ -36,7 +36,7 @@ record SegmentVerifier(SegmentFiles files, Segment segment, long sizeBytes)
         break;
       }
       ByteBuffer payload = bytes.slice(index + FRAME_HEADER_BYTES, header.payloadBytes());
-      if (LogFormat.computeChecksum(payload) != header.payloadChecksum()) {
+      if (!LogFormat.isPayloadIntact(payload, header, segment, offset + index)) {
         throw new CorruptLogException("a frame is damaged at position=" + (offset + index));
       }
       index = endIndex;

@@ -7,7 +7,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { CedartxClient, generateId, type Key } from "../clients/typescript/src/index.js";
 import { createClient, createKey, getAddress, waitUntil } from "./cluster.js";
 import { runCedartx } from "./commands.js";
-import { expectFailure } from "./known-bug.js";
 import { findBasePort } from "./ports.js";
 
 /** Starts a cluster of one node, without TLS. */
@@ -91,24 +90,27 @@ test("another cluster on the same address refuses the requests of a running clie
 const getAlias = (origin: string) => origin.replace("127.0.0.1", "localhost");
 
 /** Returns a client for which lateOrigin is down until connect is called. */
-function createClientWithLateEndpoint(firstOrigin: string, lateOrigin = intended.origin) {
+function createClientWithLateEndpoint(firstOrigins: string[], lateOrigin = intended.origin) {
   let reachable = false;
   const client = new CedartxClient({
-    endpoints: [firstOrigin, lateOrigin],
+    endpoints: [...firstOrigins, lateOrigin],
     fetch: (url, request) =>
-      reachable || (url as string).startsWith(firstOrigin)
+      reachable || !(url as string).startsWith(lateOrigin)
         ? fetch(url, request)
         : Promise.reject(new TypeError("connection refused")),
   });
   return { client, connect: () => (reachable = true) };
 }
 
-test("a client stops for good once a late endpoint names another cluster", async () => {
+// The first commit is the limit that the fault model in docs/guarantees.md states.
+test("a client uses the cluster of most endpoints until a late one names another", async () => {
   const [{ client, connect }, key] = [
-    createClientWithLateEndpoint(getAlias(foreign.origin)),
+    createClientWithLateEndpoint([foreign.origin, getAlias(foreign.origin)]),
     createKey(),
   ];
-  await client.read([key]);
+  const firstKey = createKey();
+  await addOne(client, firstKey);
+  assert.deepEqual(await readCounters(firstKey), [0, 1]);
   connect();
   await waitUntil("the client fails", () =>
     client.read([key]).then(
@@ -121,12 +123,16 @@ test("a client stops for good once a late endpoint names another cluster", async
 });
 
 /** Commits before and after a foreign node takes the address of a dead node in state. */
-async function commitAcrossAddressReuse(state: string) {
+async function commitAcrossAddressReuse(
+  state: string,
+  ownOrigins = [intended.origin, getAlias(intended.origin)],
+) {
   const memberAddress = "dead.invalid:1";
   let isReused = false;
+  let hasMap = false;
   let foreignReplyCount = 0;
   const client = new CedartxClient({
-    endpoints: [intended.origin, `http://${memberAddress}`],
+    endpoints: [...ownOrigins, `http://${memberAddress}`],
     fetch: async (url, request) => {
       const { host, pathname, search } = new URL(url as string);
       if (host === memberAddress) {
@@ -138,6 +144,7 @@ async function commitAcrossAddressReuse(state: string) {
       const response = await fetch(url, request);
       if (pathname !== "/v1/cluster") return response;
       const { nodes } = (await response.json()) as { nodes: object[] };
+      hasMap = true;
       return Response.json(
         { nodes: [...nodes, { client_address: memberAddress, state }] },
         { headers: { "cedartx-cluster-id": intended.id } },
@@ -146,6 +153,7 @@ async function commitAcrossAddressReuse(state: string) {
   });
   const key = createKey();
   await addOne(client, key);
+  await waitUntil("the client has the map", () => Promise.resolve(hasMap));
   isReused = true;
   // The second probe starts after the client has handled the first reply.
   await waitUntil("the foreign node has answered twice", async () => {
@@ -162,8 +170,19 @@ test("a client avoids another cluster that takes the address of a dead member", 
 test("another cluster at the address of a decommissioned node stops a client", () =>
   assertWrongCluster(commitAcrossAddressReuse("DECOMMISSIONED"), "mix clusters"));
 
+test("a client stops once a late answer refutes its majority", () =>
+  assertWrongCluster(commitAcrossAddressReuse("ACTIVE", [intended.origin]), "mix clusters"));
+
+test("a client warns about two endpoints of which one is an alias", async (context) => {
+  const { mock } = context.mock.method(process, "emitWarning", () => undefined);
+  const alias = getAlias(intended.origin);
+  await new CedartxClient({ endpoints: [intended.origin, alias] }).read([createKey()]);
+  await waitUntil("the client warns", () => Promise.resolve(mock.callCount() > 0));
+  assert.ok(String(mock.calls[0]?.arguments[0]).includes(`${alias} is down`));
+});
+
 test("a client commits nothing to a foreign cluster while its own is down", async () => {
-  const [{ client, connect }, key] = [createClientWithLateEndpoint(foreign.origin), createKey()];
+  const [{ client, connect }, key] = [createClientWithLateEndpoint([foreign.origin]), createKey()];
   await assert.rejects(addOne(client, key), { code: "UNAVAILABLE", message: /may mix clusters/ });
   connect();
   await assertWrongCluster(addOne(client, key), "mix clusters");
@@ -172,7 +191,7 @@ test("a client commits nothing to a foreign cluster while its own is down", asyn
 
 test("a client commits once an unlisted endpoint names the same cluster", async () => {
   const { client, connect } = createClientWithLateEndpoint(
-    intended.origin,
+    [intended.origin],
     getAlias(intended.origin),
   );
   const key = createKey();
@@ -187,7 +206,7 @@ test("a client commits once an unlisted endpoint names the same cluster", async 
 test("a new client serves while a node that it lists by an alias is down", async () => {
   const deadPort = new URL(`https://${getAddress(2)}`).port;
   const client = createClient({
-    endpoints: [getAddress(0), getAlias(getAddress(2))],
+    endpoints: [getAddress(0), getAddress(1), getAlias(getAddress(2))],
     fetch: (url, request) =>
       new URL(url as string).port === deadPort
         ? Promise.reject(new TypeError("connection refused"))
@@ -196,13 +215,10 @@ test("a new client serves while a node that it lists by an alias is down", async
   assert.equal((await addOne(client, createKey())).status, "COMMITTED");
 });
 
-for (const [description, state, extraEndpoints] of [
-  ["decommissioned", "DECOMMISSIONED", []],
-  ["itself an endpoint", "ACTIVE", ["http://dead.invalid:1"]],
-] as const) {
-  test(`a foreign node that is ${description} accounts for no silent endpoint`, async () => {
+for (const state of ["DECOMMISSIONED", "ACTIVE"]) {
+  test(`a dead foreign node in the state ${state} accounts for no silent endpoint`, async () => {
     const client = new CedartxClient({
-      endpoints: [...endpoints, ...extraEndpoints],
+      endpoints,
       timeoutMillis: 2000,
       fetch: async (url, request) => {
         if (!(url as string).startsWith(`${foreign.origin}/`))
@@ -220,15 +236,12 @@ for (const [description, state, extraEndpoints] of [
   });
 }
 
-test("a client commits nothing to an alias of a foreign cluster while its own is down", async (context) => {
+test("a client commits nothing to an alias of a foreign cluster while its own is down", async () => {
   const key = createKey();
   await Promise.allSettled([
-    addOne(createClientWithLateEndpoint(getAlias(foreign.origin)).client, key),
+    addOne(createClientWithLateEndpoint([getAlias(foreign.origin)]).client, key),
   ]);
-  const [, foreignCounter] = await readCounters(key);
-  expectFailure(context, "W26", /foreign commit/, () => {
-    assert.equal(foreignCounter, 0, "foreign commit");
-  });
+  assert.deepEqual(await readCounters(key), [0, 0]);
 });
 
 test("a minority of the endpoints does not decide while the others are slow", async () => {

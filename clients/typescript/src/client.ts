@@ -90,7 +90,6 @@ export class CedartxClient {
       origins,
       clusterId,
       Math.min(PROBE_TIMEOUT_MILLIS, timeoutMillis / 3),
-      timeoutMillis / 3,
     );
     this.#dispatcher = new Dispatcher(
       origins.map((origin) => new Endpoint(origin, options.fetch ?? fetchOverHttp1, binding)),

@@ -168,13 +168,14 @@ export class Dispatcher {
             candidates.find((endpoint) => endpoint.available && !endpoint.stalled) ??
             candidates.find((endpoint) => endpoint.available));
       if (available) {
+        if (this.#binding.needsFirstMap()) void this.#sendMapQuery(available);
         candidates
           .filter((other) => other.available && other.stalled && other !== available)
           .forEach((other) => void this.#sendStallQuery(other, this.#createHeaders()));
       }
       if (available || performance.now() >= deadlineMillis) return available;
       if (candidates.every((endpoint) => endpoint.clusterError)) return undefined;
-      if (this.#binding.needsMap()) this.#requestMaps();
+      if (this.#binding.lacksMajority()) this.#requestMaps();
       await sleep(AVAILABILITY_POLL_MILLIS);
     }
   }
@@ -205,7 +206,6 @@ export class Dispatcher {
         nodes.map((node) => node.client_address),
         memberAddresses,
       );
-      for (const address of memberAddresses) endpoint.probeMember(address);
     } else if (ACCESS_DENIED_STATUSES.includes(response.code)) {
       const result = classifyResponse(response);
       if ("refusal" in result) endpoint.mapAccessError = result.refusal;

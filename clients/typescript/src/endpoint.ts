@@ -100,14 +100,6 @@ export class Endpoint {
     this.lastServedMillis = performance.now();
   }
 
-  /** Probes the node at the HOST:PORT address from this node's map, if the binding waits for it. */
-  probeMember(address: string): void {
-    const url = `${new URL(this.#origin).protocol}//${address}`;
-    const origin = URL.canParse(url) ? new URL(url).origin : url;
-    if (this.#binding.startMemberProbe(origin))
-      void new Endpoint(origin, this.#fetch, this.#binding).sendProbe();
-  }
-
   /** Updates available. Concurrent callers share one probe, and probes are rate-limited. */
   sendProbe(): Promise<void> {
     if (!this.#probe && performance.now() >= this.#nextProbeMillis) {

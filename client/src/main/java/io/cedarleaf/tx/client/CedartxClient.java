@@ -331,7 +331,7 @@ public final class CedartxClient implements AutoCloseable {
             .build());
   }
 
-  /** Returns the ID of the client's cluster, or null until the client has chosen one. */
+  /** Returns the ID of the only cluster that can serve this client, or null while it is unknown. */
   public @Nullable String getClusterId() {
     return dispatcher.getClusterId();
   }

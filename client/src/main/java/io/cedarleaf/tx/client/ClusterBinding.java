@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.client;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import java.lang.System.Logger.Level;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,61 +12,50 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a client to one cluster for its whole life. See journal/client-defaults.md.
+ * Binds a client to one cluster for its whole life. See journal/cluster-identity.md.
  *
- * <p>Without the option clusterId, no call is sent until the configured endpoints agree. If the
- * first answer decided, two processes with the same endpoints could write to different clusters.
+ * <p>Without the option clusterId, that is the cluster to which a strict majority of the configured
+ * endpoints belong. An endpoint belongs to the cluster that it names, or, while it has named none,
+ * to a cluster whose map lists it. No call is sent before that majority is known.
  */
 final class ClusterBinding {
-  /** The configured endpoints that have neither answered nor failed. */
-  private final Set<String> pendingEndpoints = new HashSet<>();
+  /** The distinct configured endpoints. Empty with the option clusterId. */
+  private final Set<String> endpoints;
 
-  /** The configured endpoints that have never named a cluster. Empty with the option clusterId. */
-  private final Set<String> uncheckedEndpoints = new LinkedHashSet<>();
+  /** The endpoints that have neither answered nor failed. */
+  private final Set<String> pendingEndpoints;
 
-  private final List<String> configuredEndpoints;
+  /** The endpoints that have never named a cluster. */
+  private final Set<String> uncheckedEndpoints;
 
-  /** The configured endpoints that the newest map before the binding does not list. */
-  private List<String> unlistedEndpoints = List.of();
-
-  /** The endpoints and map addresses that have named the client's cluster before the binding. */
-  private final Set<String> confirmedAddresses = new HashSet<>();
-
-  /**
-   * The other addresses of that map, except configured endpoints and decommissioned nodes. A silent
-   * unlisted endpoint may be an alias of one.
-   */
-  private final Map<String, MemberProbe> unconfirmedMembers = new LinkedHashMap<>();
-
-  private static final class MemberProbe {
-    @Nullable Long startNanos;
-    boolean failed;
-  }
+  /** The endpoints that no map of the client's cluster has listed before the binding. */
+  private final Set<String> unlistedEndpoints;
 
   /** The endpoints beyond one burst of probes, which would only delay the first call. */
   private final int unprobedCount;
 
-  /** The cluster ID of each endpoint whose last map was of another cluster. */
+  /** The cluster ID of each address whose last map was of another cluster. */
   private final Map<String, String> foreignIds = new LinkedHashMap<>();
+
+  /** The endpoints that belong to the client's cluster, by their first answer or by its map. */
+  private final Set<String> ownEndpoints = new HashSet<>();
 
   private volatile @Nullable String clusterId;
   private String source = "the clusterId option";
   private long firstAnswerNanos;
-  private int checkedCount;
   private boolean bound;
 
   /** Once set, it stays: the cluster that remains reachable need not be the intended one. */
   private @Nullable String mixedEndpointsError;
 
   ClusterBinding(ClientOptions options) {
-    configuredEndpoints = options.endpoints();
-    pendingEndpoints.addAll(options.endpoints());
-    unprobedCount = Math.max(0, pendingEndpoints.size() - FailureDetector.MAX_SEARCH_PROBE_BURST);
     clusterId = options.clusterId();
     bound = clusterId != null;
-    if (!bound) {
-      uncheckedEndpoints.addAll(options.endpoints());
-    }
+    endpoints = bound ? Set.of() : new LinkedHashSet<>(options.endpoints());
+    pendingEndpoints = new HashSet<>(endpoints);
+    uncheckedEndpoints = new LinkedHashSet<>(endpoints);
+    unlistedEndpoints = new LinkedHashSet<>(endpoints);
+    unprobedCount = Math.max(0, endpoints.size() - FailureDetector.MAX_SEARCH_PROBE_BURST);
   }
 
   /** Returns null before the first answer. Thread-safe. */
@@ -80,9 +69,6 @@ final class ClusterBinding {
    */
   boolean recordClusterId(String endpoint, boolean isMember, String reportedId, long nowNanos) {
     boolean isFirstAnswer = uncheckedEndpoints.remove(endpoint);
-    if (isFirstAnswer) {
-      checkedCount++;
-    }
     if (clusterId == null) {
       clusterId = reportedId;
       source = endpoint;
@@ -91,78 +77,43 @@ final class ClusterBinding {
     // mutation client-foreign-node: replace condition with `bound || reportedId.equals(clusterId)`
     if (reportedId.equals(clusterId)) {
       foreignIds.remove(endpoint);
-      if (!bound) {
-        confirmedAddresses.add(endpoint);
-        unconfirmedMembers.remove(endpoint);
+      if (isFirstAnswer) {
+        ownEndpoints.add(endpoint);
       }
       return true;
     }
     foreignIds.put(endpoint, reportedId);
-    // mutation client-late-endpoint: replace `(bound && isMember)` with `bound`
-    if (isFirstAnswer && !(bound && isMember)) {
-      mixedEndpointsError =
-          "the endpoints mix clusters: %s belongs to cluster %s, and %s to cluster %s; list the nodes of only one cluster"
-              .formatted(source, clusterId, endpoint, reportedId);
+    if (bound ? isFirstAnswer : endpoints.contains(endpoint)) {
+      ownEndpoints.remove(endpoint);
+      // mutation client-late-endpoint: delete `|| !isMember`
+      // mutation client-refuted-majority: delete `|| !hasMajority()`
+      if (!bound || !isMember || !hasMajority()) {
+        mixedEndpointsError =
+            "the endpoints mix clusters: %s belongs to cluster %s, and %s to cluster %s; list the nodes of only one cluster"
+                .formatted(source, clusterId, endpoint, reportedId);
+      }
     }
     return false;
   }
 
-  /** Compares the configured endpoints with the newest map, decommissioned nodes included. */
+  /** Counts the silent endpoints that map lists, also as decommissioned nodes. */
   void recordMap(ClusterMap map) {
-    if (!bound) {
-      Set<String> addresses = new HashSet<>();
-      Set<String> candidateAddresses = new HashSet<>();
-      for (NodeDescriptor node : map.getNodesList()) {
-        String address = node.getClientAddress();
-        addresses.add(address);
-        // mutation client-alias-configured: delete `!configuredEndpoints.contains(address) &&`
-        // mutation client-alias-decommissioned: replace `DECOMMISSIONED` with `UNRECOGNIZED`
-        if (node.getState() != MemberState.DECOMMISSIONED
-            && !configuredEndpoints.contains(address)
-            && !confirmedAddresses.contains(address)) {
-          candidateAddresses.add(address);
-          unconfirmedMembers.computeIfAbsent(address, unused -> new MemberProbe());
-        }
+    if (bound) {
+      return;
+    }
+    for (NodeDescriptor node : map.getNodesList()) {
+      unlistedEndpoints.remove(node.getClientAddress());
+      if (uncheckedEndpoints.contains(node.getClientAddress())) {
+        ownEndpoints.add(node.getClientAddress());
       }
-      unconfirmedMembers.keySet().retainAll(candidateAddresses);
-      unlistedEndpoints =
-          configuredEndpoints.stream().filter(endpoint -> !addresses.contains(endpoint)).toList();
     }
   }
 
-  /**
-   * Returns the endpoints that prevent the binding, unless as many nodes of the map are
-   * unreachable: they have not answered, and the map does not list them. If an unlisted endpoint
-   * has answered, the configuration uses aliases or proxies, so absence from the map proves nothing
-   * and the result is empty.
-   */
+  /** Returns the endpoints of unknown cluster if a cluster has answered, but lacks a majority. */
   List<String> getBlockingEndpoints() {
-    return !bound && uncheckedEndpoints.containsAll(unlistedEndpoints)
-        ? unlistedEndpoints
-        : List.of();
-  }
-
-  /** Returns the addresses of the map that have not answered. */
-  List<String> listUnconfirmedMembers() {
-    return List.copyOf(unconfirmedMembers.keySet());
-  }
-
-  /** Takes note that a probe of endpoint is outstanding. */
-  void recordProbeStart(String endpoint, long nowNanos) {
-    MemberProbe probe = unconfirmedMembers.get(endpoint);
-    if (probe != null && probe.startNanos == null) {
-      probe.startNanos = nowNanos;
-    }
-  }
-
-  /** Returns the count of nodes in the map whose probe has failed, or has taken waitNanos. */
-  private long countUnreachableMembers(long waitNanos, long nowNanos) {
-    return unconfirmedMembers.values().stream()
-        .filter(
-            probe ->
-                probe.failed
-                    || (probe.startNanos != null && nowNanos - probe.startNanos >= waitNanos))
-        .count();
+    return bound || clusterId == null || hasMajority()
+        ? List.of()
+        : endpoints.stream().filter(endpoint -> !ownEndpoints.contains(endpoint)).toList();
   }
 
   /** Returns null if no endpoint prevents the binding. */
@@ -171,22 +122,20 @@ final class ClusterBinding {
     if (blockingEndpoints.isEmpty()) {
       return null;
     }
-    return ("the endpoints may mix clusters: %s has not answered, and cluster %s, from %s, does not list it;"
-            + " correct the endpoints or set the cluster ID")
-        .formatted(blockingEndpoints.get(0), clusterId, source);
+    return ("the endpoints may mix clusters: only %d of %d are known to belong to cluster %s, from %s, which is no"
+            + " majority; %s has not answered and is not in its map; correct the endpoints or set the cluster ID")
+        .formatted(
+            ownEndpoints.size(), endpoints.size(), clusterId, source, blockingEndpoints.get(0));
   }
 
   /** Stops waiting for endpoint, which has answered or failed. */
   void recordProbeEnd(String endpoint) {
     pendingEndpoints.remove(endpoint);
-    MemberProbe probe = unconfirmedMembers.get(endpoint);
-    if (probe != null) {
-      probe.failed = true;
-    }
   }
 
   /** Returns each endpoint that has yet to name its cluster in turn, or null if there is none. */
   @Nullable String chooseUncheckedEndpoint() {
+    int checkedCount = endpoints.size() - uncheckedEndpoints.size();
     if (uncheckedEndpoints.isEmpty() || checkedCount >= FailureDetector.MAX_SEARCH_PROBE_BURST) {
       return null;
     }
@@ -209,24 +158,32 @@ final class ClusterBinding {
     if (mixedEndpointsError != null) {
       return false;
     }
-    // mutation client-alias-count: replace `getBlockingEndpoints().size()` with `Math.min(1,
-    // getBlockingEndpoints().size())`
-    // mutation client-unlisted-endpoint: replace `getBlockingEndpoints().size()` with `0`
-    int blockingCount = getBlockingEndpoints().size();
-    if (blockingCount > 0
-        && blockingCount > countUnreachableMembers(call.timeoutNanos / 3, nowNanos)) {
-      return false;
-    }
-    if (!bound && clusterId != null) {
-      // The endpoints that have answered are more likely to be foreign if they are a minority.
-      // mutation client-minority-wait: replace `checkedCount` with `checkedCount + 100`
-      long waitNanos =
-          pendingEndpoints.size() - unprobedCount > checkedCount
-              ? call.timeoutNanos / 3
-              : Math.min(FailureDetector.PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
-      bound = pendingEndpoints.size() <= unprobedCount || nowNanos - firstAnswerNanos >= waitNanos;
+    // mutation client-unlisted-endpoint: replace `hasMajority()` with `clusterId != null`
+    if (!bound && hasMajority() && hasWaitEnded(call, nowNanos)) {
+      bound = true;
+      warnIfOneFailureBlocks();
     }
     return bound;
+  }
+
+  private boolean hasMajority() {
+    // mutation client-strict-majority: replace `>` with `>=`
+    return 2 * ownEndpoints.size() > endpoints.size();
+  }
+
+  private boolean hasWaitEnded(Call call, long nowNanos) {
+    long waitNanos = Math.min(FailureDetector.PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
+    return pendingEndpoints.size() <= unprobedCount || nowNanos - firstAnswerNanos >= waitNanos;
+  }
+
+  private void warnIfOneFailureBlocks() {
+    if (endpoints.size() == 2 && !unlistedEndpoints.isEmpty()) {
+      String message =
+          ("A new client with the endpoints %s sends nothing while %s is down, because the cluster map does not"
+                  + " list that address; set the cluster ID to %s, or list a third endpoint")
+              .formatted(endpoints, String.join(" or ", unlistedEndpoints), clusterId);
+      System.getLogger(CedartxClient.class.getName()).log(Level.WARNING, message);
+    }
   }
 
   /**

@@ -160,13 +160,6 @@ final class FailureDetector {
     if (member != null) {
       sendProbe(member, nowNanos); // A newer map may list blockingEndpoints.
     }
-    for (String address : binding.listUnconfirmedMembers()) {
-      Node node = router.getNode(address);
-      sendProbe(node, nowNanos);
-      if (node.silent) {
-        binding.recordProbeStart(address, nowNanos);
-      }
-    }
   }
 
   /**

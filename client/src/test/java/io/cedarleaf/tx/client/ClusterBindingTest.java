@@ -6,11 +6,16 @@ import static io.cedarleaf.tx.client.FakeCluster.STEPS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.client.FakeCluster.Send;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,9 +25,9 @@ class ClusterBindingTest {
   private static final ClientOptions MIXED_OPTIONS =
       ClientOptions.create(List.of("other:1", "n:0"));
 
-  /** No map lists alias:0, so the client cannot tell other:1 from a further alias. */
-  private static final ClientOptions MIXED_ALIAS_OPTIONS =
-      ClientOptions.create(List.of("other:1", "alias:0"));
+  /** Two of the three endpoints belong to the intended cluster. */
+  private static final ClientOptions MAJORITY_OPTIONS =
+      ClientOptions.create(List.of("other:1", "alias:0", "n:0"));
 
   private final FakeCluster cluster = new FakeCluster();
 
@@ -56,7 +61,7 @@ class ClusterBindingTest {
   @Test
   void stopsWaitingForASilentEndpoint() {
     cluster.silentEndpoints.add("other:1");
-    var commit = cluster.createClient(MIXED_ALIAS_OPTIONS).commit(ID, STEPS);
+    var commit = cluster.createClient(MAJORITY_OPTIONS).commit(ID, STEPS);
     cluster.advanceMillis(650);
     assertThat(commit).isCompleted();
   }
@@ -67,18 +72,16 @@ class ClusterBindingTest {
       rule = "A client fails once a late endpoint names another cluster.")
   void failsForGoodOnceALateEndpointNamesAnotherCluster() {
     cluster.silentEndpoints.add("other:1");
-    CedartxClient client = cluster.createClient(MIXED_ALIAS_OPTIONS);
+    CedartxClient client = cluster.createClient(MAJORITY_OPTIONS);
     cluster.getResult(client.commit(ID, STEPS));
     cluster.silentEndpoints.clear();
     cluster.getResult(client.commit(ID, STEPS));
+    cluster.advanceMillis(100); // The late endpoint's answer arrives.
     cluster.assertFailure(client.commit(ID, STEPS), WrongClusterException.class);
   }
 
   @Test
-  @DetectsMutation(
-      name = "client-minority-wait",
-      rule = "A client waits longer for its endpoints while only a minority has answered.")
-  void waitsLongerWhileOnlyAMinorityHasAnswered() {
+  void waitsWhileOnlyAMinorityHasAnswered() {
     cluster.silentEndpoints.addAll(MEMBERS);
     var options = ClientOptions.create(List.of("other:443", "n:0", "n:1"));
     var commit = cluster.createClient(options).commit(ID, STEPS);
@@ -117,7 +120,7 @@ class ClusterBindingTest {
     var commit = cluster.createClient(options).commit(ID, STEPS);
     cluster.advanceMillis(40_000);
     assertThat(commit).isDone();
-    KnownBug.expectFailure("W26", "other:", () -> assertThat(cluster.sends).isEmpty());
+    assertThat(cluster.sends).isEmpty();
   }
 
   @Test
@@ -125,28 +128,112 @@ class ClusterBindingTest {
     cluster.silentEndpoints.addAll(List.of("n:2", "alias:2"));
     var options = ClientOptions.create(List.of("n:0", "n:1", "alias:2"));
     var commit = cluster.createClient(options).commit(ID, STEPS);
-    cluster.advanceMillis(3_000);
-    assertThat(cluster.sends).isEmpty();
-    cluster.advanceMillis(500);
+    cluster.advanceMillis(650);
     assertThat(commit).isCompleted();
   }
 
   @Test
-  void servesAtOnceIfANodeAndItsAliasRefuseConnections() {
+  void servesAtOnceIfAnAliasBesideAMajorityRefusesConnections() {
     cluster.silentEndpoints.addAll(List.of("n:2", "alias:2"));
-    var commit =
-        cluster.createClient(ClientOptions.create(List.of("n:0", "alias:2"))).commit(ID, STEPS);
+    var options = ClientOptions.create(List.of("n:0", "n:1", "alias:2"));
+    var commit = cluster.createClient(options).commit(ID, STEPS);
     cluster.advanceMillis(50);
     cluster.listener.onDisconnected("alias:2", "connection refused");
-    cluster.listener.onDisconnected("n:2", "connection refused");
     cluster.advanceMillis(50);
     assertThat(commit).isCompleted();
+  }
+
+  /** Covers every list of these addresses of two clusters, with every subset of it down. */
+  @Test
+  @DetectsMutation(
+      name = "client-strict-majority",
+      rule = "Half of the endpoints do not select a cluster.")
+  void clusterWithAtMostHalfOfTheEndpointsReceivesNothing() {
+    List<String> addresses = List.of("n:0", "alias:0", "n:1", "other:0", "other:443", "other:1");
+    for (Set<String> endpoints : Sets.powerSet(new LinkedHashSet<>(addresses))) {
+      for (Set<String> answering : Sets.powerSet(endpoints)) {
+        if (!answering.isEmpty()) {
+          checkMajorityRule(List.copyOf(endpoints), answering);
+        }
+      }
+    }
+  }
+
+  private void checkMajorityRule(List<String> endpoints, Set<String> answering) {
+    var network = new FakeCluster();
+    network.handler = cluster.handler;
+    network.clusterIds.putAll(cluster.clusterIds);
+    network.silentEndpoints.addAll(Sets.difference(network.clusterIds.keySet(), answering));
+    var commit = network.createClient(ClientOptions.create(endpoints)).commit(ID, STEPS);
+    network.advanceMillis(11_000);
+
+    List<String> endpointIds = endpoints.stream().map(network.clusterIds::get).toList();
+    for (Send send : network.sends) {
+      assertThat(2 * Collections.frequency(endpointIds, network.clusterIds.get(send.endpoint())))
+          .as("endpoints=%s answering=%s", endpoints, answering)
+          .isGreaterThan(endpoints.size());
+    }
+    if (MEMBERS.containsAll(endpoints)) {
+      assertThat(commit).as("endpoints=%s answering=%s", endpoints, answering).isCompleted();
+    }
+  }
+
+  @Test
+  void countsARepeatedEndpointOnce() {
+    cluster.silentEndpoints.addAll(MEMBERS);
+    var options = ClientOptions.create(List.of("other:1", "other:1", "n:0"));
+    cluster.assertFailure(
+        cluster.createClient(options).commit(ID, STEPS), UnavailableException.class);
+    assertThat(cluster.sends).isEmpty();
+  }
+
+  /** The limit that the fault model in docs/guarantees.md states. */
+  @Test
+  void usesAForeignClusterWithMostEndpointsUnlessTheClusterIdIsSet() {
+    cluster.silentEndpoints.addAll(MEMBERS);
+    var options = ClientOptions.create(List.of("other:0", "other:1", "n:0"));
+    cluster.assertFailure(
+        cluster.createClient(options.withClusterId("id-a")).commit(ID, STEPS),
+        WrongClusterException.class);
+    assertThat(cluster.sends).isEmpty();
+
+    cluster.getResult(cluster.createClient(options).commit(ID, STEPS));
+    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("other:0");
   }
 
   @Test
   @DetectsMutation(
-      name = "client-alias-count",
-      rule = "An unreachable node accounts for only one silent endpoint.")
+      name = "client-refuted-majority",
+      rule = "A client fails once a late answer leaves its cluster without a majority.")
+  void failsOnceALateAnswerRefutesItsMajority() {
+    cluster.silentEndpoints.add("n:1");
+    CedartxClient client = cluster.createClient(ClientOptions.create(List.of("n:0", "n:1")));
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.clusterIds.put("n:1", "id-b");
+    cluster.listener.onResponses("n:1", List.of(cluster.getMapResponse("n:1")));
+    cluster.assertFailure(client.commit(ID, STEPS), WrongClusterException.class);
+  }
+
+  @Test
+  void warnsOnlyIfOneFailedEndpointWouldBlockANewClient() {
+    List<String> warnings = new ArrayList<>();
+    Logger logger = Logger.getLogger(CedartxClient.class.getName());
+    logger.setFilter(record -> !warnings.add(record.getMessage()));
+    try {
+      for (String endpoints : List.of("n:0,n:1", "n:0,n:1,alias:0", "alias:0", "n:0,alias:0")) {
+        var options = ClientOptions.create(List.of(endpoints.split(",", -1)));
+        cluster.getResult(cluster.createClient(options).commit(ID, STEPS));
+      }
+    } finally {
+      logger.setFilter(null);
+    }
+    assertThat(warnings)
+        .singleElement()
+        .asString()
+        .contains("[n:0, alias:0]", "alias:0 is down", "id-a");
+  }
+
+  @Test
   void sendsNothingToAForeignClusterWithFewerSilentNodesThanEndpoints() {
     cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "other:2"));
     var options = ClientOptions.create(List.of("other:1", "n:0", "n:1"));
@@ -156,9 +243,6 @@ class ClusterBindingTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "client-alias-decommissioned",
-      rule = "A decommissioned node accounts for no silent endpoint.")
   void sendsNothingToAForeignClusterWithADecommissionedNode() {
     var response = cluster.mapResponse.toBuilder();
     response
@@ -174,12 +258,9 @@ class ClusterBindingTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "client-alias-configured",
-      rule = "A node that is a configured endpoint accounts for no other silent endpoint.")
   void sendsNothingToAForeignClusterWhoseSilentNodeIsAnEndpoint() {
-    cluster.silentEndpoints.addAll(List.of("n:0", "other:2"));
-    var options = ClientOptions.create(List.of("other:1", "other:2", "n:0"));
+    cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "other:2"));
+    var options = ClientOptions.create(List.of("other:1", "other:2", "n:0", "n:1"));
     cluster.assertFailure(
         cluster.createClient(options).commit(ID, STEPS), UnavailableException.class);
     assertThat(cluster.sends).isEmpty();
@@ -224,7 +305,7 @@ class ClusterBindingTest {
       rule = "A client drops its delayed batches once its endpoints mix clusters.")
   void dropsADelayedBatchOnceTheEndpointsMixClusters() {
     cluster.silentEndpoints.add("other:1");
-    queueDelayedCommit(cluster.createClient(MIXED_ALIAS_OPTIONS));
+    queueDelayedCommit(cluster.createClient(MAJORITY_OPTIONS));
     cluster.listener.onResponses("other:1", List.of(cluster.getMapResponse("other:1")));
     cluster.advanceMillis(1_000);
     assertThat(cluster.sends).isEmpty();

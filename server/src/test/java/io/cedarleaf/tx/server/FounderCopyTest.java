@@ -179,6 +179,7 @@ class FounderCopyTest {
         new NodeConfig.Endpoint(getAddress(0), getAddress(0)),
         List.of(getAddress(0)),
         List.of(),
+        /* clusterId= */ null,
         "east",
         "machine-0",
         /* shardCount= */ 1,

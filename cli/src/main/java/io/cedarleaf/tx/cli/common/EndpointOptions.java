@@ -32,7 +32,7 @@ public final class EndpointOptions {
       paramLabel = "ID",
       showDefaultValue = Visibility.NEVER,
       description =
-          "Use only nodes of this cluster. Default: the cluster on which the endpoints agree.")
+          "Use only nodes of this cluster. Default: the cluster to which most endpoints belong.")
   private @Nullable String clusterId;
 
   public List<String> getEndpoints() {

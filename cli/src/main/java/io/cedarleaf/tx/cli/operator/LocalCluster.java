@@ -234,10 +234,13 @@ public final class LocalCluster {
     options.add("--peer-address=" + peerAddresses.get(nodeId));
     options.add("--peer-bind-address=" + getPeerBindAddresses().get(nodeId));
     if (usesJoin(nodeId)) {
-      // A sole voter waits for each of its --join addresses, so it gets none that has yet to join.
+      // A node that has yet to join would count against the cluster's majority of the addresses,
+      // and a sole voter would wait for it.
       List<String> addresses =
           listNodeIds()
-              .filter(id -> id != nodeId && (nodeId > 0 || hasData(id)))
+              .filter(
+                  id ->
+                      id != nodeId && (hasData(id) || (nodeId > 0 && id < settings.founderCount())))
               .mapToObj(peerAddresses::get)
               .toList();
       options.add("--join=" + String.join(",", addresses));

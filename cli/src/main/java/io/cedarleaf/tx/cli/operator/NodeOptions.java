@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,13 @@ final class NodeOptions {
       split = ",",
       description = "Instead of --peers: the peer addresses of any nodes of a running cluster.")
   private @Nullable List<String> joinAddresses;
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description =
+          "Run only in this existing cluster. Default for an empty data directory: the cluster to which most of --peers or --join belong.")
+  private @Nullable String clusterId;
 
   @Option(
       names = "--zone",
@@ -192,6 +200,7 @@ final class NodeOptions {
         new NodeConfig.Endpoint(peerAddress, requireNonNullElse(peerBindAddress, peerAddress)),
         requireNonNullElse(peers, joinAddresses == null ? List.of(peerAddress) : List.of()),
         requireNonNullElse(joinAddresses, List.of()),
+        clusterId == null ? null : clusterId.strip().toLowerCase(Locale.ROOT),
         zone,
         requireNonNullElseGet(machineId, NodeOptions::getHostName),
         shardCount,

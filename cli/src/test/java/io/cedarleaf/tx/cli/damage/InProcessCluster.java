@@ -142,6 +142,7 @@ final class InProcessCluster implements AutoCloseable {
         new NodeConfig.Endpoint(peers.get(nodeId), peers.get(nodeId)),
         peers,
         List.of(),
+        /* clusterId= */ null,
         "default",
         "machine-" + nodeId,
         SHARD_COUNT,

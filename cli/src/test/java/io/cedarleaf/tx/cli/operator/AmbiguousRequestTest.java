@@ -26,6 +26,7 @@ import io.cedarleaf.tx.client.BlockingClient;
 import io.cedarleaf.tx.client.BlockingTransaction;
 import io.cedarleaf.tx.client.ClusterIdHeader;
 import io.cedarleaf.tx.client.Credentials;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import java.nio.file.Files;
@@ -71,6 +72,9 @@ class AmbiguousRequestTest {
 
   /** A handler stages an add. Its retry has an append and the add, and sends the add first. */
   @Test
+  @DetectsMutation(
+      name = "request-single-step-stream",
+      rule = "A stream of a client before 0.3.0 stages no single step above index 0.")
   void longerRetryOfAnOldJavaClientAddsNothing() throws Exception {
     Key counter = Steps.key("citation/grpc", "");
     TransactionId id = stageAppendAndAdd(counter);
@@ -148,6 +152,9 @@ class AmbiguousRequestTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "request-json-snapshot",
+      rule = "An HTTP condition passes only with a snapshot that names this cluster.")
   void httpSnapshotWithoutAClusterNeedsTheHeader() throws Exception {
     long snapshot = takeSnapshot();
     String put = formatPut("note/bare", "text", "absent@" + snapshot);
@@ -161,6 +168,9 @@ class AmbiguousRequestTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "request-grpc-snapshot",
+      rule = "A gRPC call passes a snapshot only if it knows its cluster.")
   void grpcSnapshotNeedsTheHeaderOrTheMapOfItsStream() throws Exception {
     long snapshot = takeSnapshot();
     for (Step check :

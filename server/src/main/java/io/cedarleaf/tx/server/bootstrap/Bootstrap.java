@@ -15,6 +15,7 @@ import io.cedarleaf.tx.server.proto.PeerDescription;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +33,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Obtains the cluster map for a founding node with an empty data directory.
  *
- * <p>The node adopts the map of any peer that has one. Only node 0 creates a map, and only after an
- * operator has requested that and every peer has then answered that it has none.
+ * <p>The node adopts a peer's map that was created with its data directory, or else the one that
+ * {@link ClusterSelector} selects. Only node 0 creates a map, and only after an operator has
+ * requested that and every peer has then answered that it has none.
  *
  * <p>The other nodes poll their parent in a tree whose root is node 0, so that no node's load grows
  * with the cluster. While its parent does not answer, a node also polls all peers in rotation.
@@ -55,6 +57,7 @@ public final class Bootstrap {
   private final int nodeId;
   private final PeerDescription ownDescription;
   private final IntFunction<CompletableFuture<PeerDescription>> describePeer;
+  private final ClusterSelector selector;
   private final BooleanSupplier isFoundingRequested;
   private final Map<Integer, CompletableFuture<PeerDescription>> requests = new TreeMap<>();
   private final Map<Integer, NodeDescriptor> nodesWithoutMap = new TreeMap<>();
@@ -76,6 +79,8 @@ public final class Bootstrap {
       IntFunction<CompletableFuture<PeerDescription>> describePeer) {
     this.config = config;
     this.describePeer = describePeer;
+    selector =
+        new ClusterSelector(config, address -> describePeer.apply(config.peers().indexOf(address)));
     nodeId = config.getNodeId();
     ownDescription = createDescription(config, foundingNonce);
     this.isFoundingRequested = isFoundingRequested;
@@ -154,6 +159,12 @@ public final class Bootstrap {
 
   /** Discards earlier answers, since those nodes may have been reconfigured or wiped. */
   private void startFounding() {
+    if (config.clusterId() != null) {
+      throw new ConfigurationException(
+          ("--cluster-id is %s, but 'cedartx node init' has requested a new cluster, which gets a new ID; omit"
+                  + " --cluster-id, or empty --data-directory %s to enter the existing cluster")
+              .formatted(config.clusterId(), config.dataDirectory()));
+    }
     founding = true;
     requests.clear();
     nodesWithoutMap.clear();
@@ -194,14 +205,11 @@ public final class Bootstrap {
       description = answer.join();
     } catch (CompletionException e) {
       logger.debug("Node {} did not answer", peerId, e);
-      lastFailure = config.peers().get(peerId) + ": " + Throwables.getRootCause(e);
-      if (founding) {
-        unpolledIds.add(peerId);
-      }
+      recordFailure(peerId, config.peers().get(peerId) + ": " + Throwables.getRootCause(e));
       return Optional.empty();
     }
     if (description.hasClusterMap()) {
-      return Optional.of(description.getClusterMap());
+      return selectMap(peerId, description.getClusterMap());
     }
     if (!description.getPeersHash().equals(ownDescription.getPeersHash())) {
       throw new ConfigurationException(
@@ -213,6 +221,29 @@ public final class Bootstrap {
     parentAnswered |= peerId == getParentId();
     nodesWithoutMap.put(description.getNode().getNodeId(), description.getNode());
     return Optional.empty();
+  }
+
+  private Optional<ClusterMap> selectMap(int peerId, ClusterMap peerMap) {
+    // If each founder asked all others, the load of a founding would be quadratic.
+    if (nodeId < peerMap.getNodesCount()
+        && peerMap.getNodes(nodeId).getFoundingNonce()
+            == ownDescription.getNode().getFoundingNonce()) {
+      return Optional.of(peerMap);
+    }
+    Optional<ClusterMap> map =
+        selector.fetchSelectedMaps().values().stream()
+            .max(Comparator.comparingLong(ClusterMap::getVersion));
+    if (map.isEmpty()) {
+      recordFailure(peerId, selector.getLastFailure());
+    }
+    return map;
+  }
+
+  private void recordFailure(int peerId, String failure) {
+    lastFailure = failure;
+    if (founding) {
+      unpolledIds.add(peerId);
+    }
   }
 
   private void logProgress() {
@@ -229,7 +260,7 @@ public final class Bootstrap {
     }
     if (!founding) {
       logger.warn(
-          "--data-directory {} is empty, and no peer has answered with a cluster map; last failure: {}."
+          "--data-directory {} is empty, and no peer has answered with its cluster's map; last failure: {}."
               + " If disks are missing, mount them. {}. To create a new, empty cluster, run"
               + " 'cedartx node init' on this machine",
           config.dataDirectory(),

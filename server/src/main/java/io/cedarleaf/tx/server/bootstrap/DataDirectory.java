@@ -285,6 +285,13 @@ public final class DataDirectory implements Closeable {
     return Bytes.concat(content, Hashing.crc32c().hashBytes(content).asBytes());
   }
 
+  /** Replaces file atomically. The caller syncs its directory. */
+  static void replaceLines(Path file, List<String> lines) throws IOException {
+    Path temporaryFile = Files.write(Path.of(file + ".tmp"), lines);
+    syncPath(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
   static void syncPath(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true);

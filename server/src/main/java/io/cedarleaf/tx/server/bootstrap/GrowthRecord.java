@@ -7,7 +7,6 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -125,9 +124,7 @@ final class GrowthRecord {
     for (Path file : listFiles()) {
       try {
         if (!readLines(file).equals(lines)) {
-          Path temporaryFile = Files.write(Path.of(file + ".tmp"), lines);
-          DataDirectory.syncPath(temporaryFile);
-          Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+          DataDirectory.replaceLines(file, lines);
         }
         DataDirectory.syncPath(requireNonNull(file.getParent()));
       } catch (IOException e) {

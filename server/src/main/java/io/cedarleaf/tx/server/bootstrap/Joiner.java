@@ -35,6 +35,8 @@ public final class Joiner {
   private final long foundingNonce;
   private final Function<String, CompletableFuture<PeerDescription>> describePeer;
   private final BiFunction<String, NodeDescriptor, CompletableFuture<PeerDescription>> requestJoin;
+  private final ClusterSelector selector;
+  private String lastFailure = "none";
 
   /** Both functions take a peer address, and must complete or fail in bounded time. */
   public Joiner(
@@ -46,6 +48,7 @@ public final class Joiner {
     this.foundingNonce = foundingNonce;
     this.describePeer = describePeer;
     this.requestJoin = requestJoin;
+    selector = new ClusterSelector(config, describePeer);
   }
 
   /** Returns the ID of the member that has the peer address of config. */
@@ -60,31 +63,38 @@ public final class Joiner {
   /** Blocks until it has a map that lists this node. */
   public ClusterMap obtainMap() throws InterruptedException {
     for (int attemptCount = 0; ; attemptCount++) {
-      String address = config.joinAddresses().get(attemptCount % config.joinAddresses().size());
-      String problem = "it has no cluster map";
-      try {
-        ClusterMap map = joinThrough(address);
-        if (findNodeId(map, config).isPresent()) {
-          return map;
-        }
-      } catch (CompletionException e) {
-        problem = String.valueOf(e.getCause());
+      Optional<ClusterMap> map = tryJoin(attemptCount);
+      if (map.isPresent()) {
+        return map.get();
       }
       if (attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
-        logger.info("Cannot join through the peer address {} yet: {}", address, problem);
+        logger.info("Cannot join through the peer addresses in --join yet: {}", lastFailure);
       }
       Thread.sleep(RETRY_INTERVAL);
     }
   }
 
-  private ClusterMap joinThrough(String address) {
-    PeerDescription description = describePeer.apply(address).join();
-    ClusterMap map = description.getClusterMap();
-    if (!description.hasClusterMap()) {
-      return map;
+  /** Successive attempts use the answering addresses in rotation. */
+  Optional<ClusterMap> tryJoin(int attemptCount) {
+    var answers = List.copyOf(selector.fetchSelectedMaps().entrySet());
+    if (answers.isEmpty()) {
+      lastFailure = selector.getLastFailure();
+      return Optional.empty();
     }
-    // mutation founding-join-single-cluster: delete statement
-    checkSingleCluster(address, map.getClusterId());
+    var answer = answers.get(attemptCount % answers.size());
+    lastFailure = answer.getKey() + " has not added this node";
+    try {
+      return Optional.of(joinThrough(answer.getKey(), answer.getValue()))
+          .filter(map -> map.getClusterId().equals(answer.getValue().getClusterId()))
+          .filter(map -> findNodeId(map, config).isPresent());
+    } catch (CompletionException e) {
+      lastFailure = answer.getKey() + ": " + e.getCause();
+      return Optional.empty();
+    }
+  }
+
+  private ClusterMap joinThrough(String address, ClusterMap peerMap) {
+    ClusterMap map = peerMap;
     if (findNodeId(map, config).isPresent()) {
       map = fetchNewestMap(map);
     }
@@ -99,24 +109,6 @@ public final class Joiner {
       throw new ConfigurationException("the cluster refuses the join: " + answer.getJoinRefusal());
     }
     return answer.getClusterMap();
-  }
-
-  /** A node that has lost its disk must not join a cluster that has reused a --join address. */
-  private void checkSingleCluster(String address, String clusterId) {
-    List<CompletableFuture<PeerDescription>> answers =
-        config.joinAddresses().stream()
-            .map(describePeer)
-            .map(answer -> answer.exceptionally(_ -> PeerDescription.getDefaultInstance()))
-            .toList();
-    for (int index = 0; index < answers.size(); index++) {
-      ClusterMap map = answers.get(index).join().getClusterMap();
-      if (map.getVersion() > 0 && !map.getClusterId().equals(clusterId)) {
-        throw new ConfigurationException(
-            "--join lists %s of cluster %s and %s of cluster %s; remove the wrong cluster's addresses"
-                .formatted(
-                    address, clusterId, config.joinAddresses().get(index), map.getClusterId()));
-      }
-    }
   }
 
   /** An outdated map may list this address under an ID that has been decommissioned since. */

@@ -173,6 +173,7 @@ public final class MetadataLoader {
     }
     metadata = metadata.toBuilder().addAllGrowthFiles(refreshGrowthRecord(map, nodeId)).build();
     directory.writeMetadata(metadata);
+    new LastClusterRecord(config).writeClusterId(map.getClusterId());
     recordStoredMap(map, nodeId);
     directory.finishFounding();
     return metadata;

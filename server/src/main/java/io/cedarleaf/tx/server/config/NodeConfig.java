@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peers the advertised peer addresses of the founding nodes; a node's index here is its ID
  * @param joinAddresses instead of peers, the peer addresses of any nodes of an existing cluster
+ * @param clusterId the only cluster in which the node may run; null leaves that to its disk or
+ *     peers
  * @param shardCount null accepts the cluster's count, or the default for a new cluster
  * @param loopCount null accepts the data directory's count, or the default for a new directory
  * @param storeMemoryBytes the size of the store's caches and write buffers
@@ -30,6 +32,7 @@ public record NodeConfig(
     Endpoint peer,
     List<String> peers,
     List<String> joinAddresses,
+    @Nullable String clusterId,
     String zone,
     String machineId,
     @Nullable Integer shardCount,
@@ -90,6 +93,10 @@ public record NodeConfig(
           "--peers %s must include this node's --peer-address %s"
               .formatted(peers, peer.advertisedAddress()));
     }
+    if (clusterId != null && clusterId.isBlank()) {
+      throw new ConfigurationException(
+          "--cluster-id is empty; pass the ID that 'cedartx status' prints, or omit the option");
+    }
     validateCount("--shards", shardCount, MAX_SHARD_COUNT);
     validateCount("--loops", loopCount, MAX_LOOP_COUNT);
     validateCount("--max-frame-rate", maxFrameRate, MAX_FRAME_RATE);
@@ -130,6 +137,7 @@ public record NodeConfig(
 
   /** Throws if an option contradicts map, in which this node has nodeId. */
   public void checkAgainst(ClusterMap map, int nodeId) {
+    checkOption("--cluster-id", clusterId, map.getClusterId());
     checkPeers(map);
     NodeDescriptor expected = map.getNodes(nodeId);
     checkOption("--peer-address", peer.advertisedAddress(), expected.getPeerAddress());

@@ -74,6 +74,8 @@ public final class SnapshotGuard {
    */
   public CompletableFuture<Response> executeRequest(
       Request request, Function<Request, CompletableFuture<Response>> executor) {
+    // mutation request-json-snapshot: replace condition with `snapshotError == null ||
+    // request.hasCommit()`
     if (snapshotError == null) {
       return executor.apply(request);
     }

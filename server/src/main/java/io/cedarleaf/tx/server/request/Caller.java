@@ -39,6 +39,7 @@ public final class Caller {
 
   public static Caller createForGrpcCall(ServiceRequestContext context, boolean unary) {
     RequestHeaders headers = context.request().headers();
+    // mutation request-grpc-snapshot: replace `headers.contains(Headers.CLUSTER_ID)` with `true`
     boolean knowsCluster = headers.contains(Headers.CLUSTER_ID);
     // The Java clients before 0.3.0 use only streams, with neither header.
     boolean stagesAtomically = unary || knowsCluster || headers.contains(Headers.UPLOAD_PROGRESS);
@@ -69,6 +70,7 @@ public final class Caller {
 
   private @Nullable String findStagingAmbiguity(StageView stage, boolean knewCluster) {
     long firstIndex = Integer.toUnsignedLong(stage.getStepIndex());
+    // mutation request-single-step-stream: replace condition with `false`
     if (!stagesAtomically
         && firstIndex > 0
         && stage.getFollowingSteps().size() == 0

@@ -138,6 +138,7 @@ public final class WarmUpCluster implements Closeable, InProcessNetwork {
         endpoint,
         addresses,
         /* joinAddresses= */ List.of(),
+        /* clusterId= */ null,
         /* zone= */ name,
         /* machineId= */ name,
         SHARD_COUNT,

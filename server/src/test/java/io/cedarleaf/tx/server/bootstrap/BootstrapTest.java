@@ -10,7 +10,6 @@ import io.cedarleaf.tx.server.membership.Placement;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -21,10 +20,13 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BootstrapTest {
-  private static final List<String> PEERS = List.of("127.0.0.1:11", "127.0.0.1:12", "127.0.0.1:13");
+  private static final long WIPED_NONCE = 7;
+  static final List<String> PEERS = List.of("127.0.0.1:11", "127.0.0.1:12", "127.0.0.1:13");
   static final ClusterMap EXISTING_MAP =
       Placement.createMap(
           "existing",
@@ -33,6 +35,7 @@ class BootstrapTest {
 
   private final Map<Integer, PeerDescription.Builder> runningPeers = new HashMap<>();
   private boolean isFoundingRequested = true;
+  @TempDir private Path volume;
 
   @Test
   @DetectsMutation(name = "founding-request", rule = "Node 0 creates a cluster only on request.")
@@ -53,16 +56,48 @@ class BootstrapTest {
   void wipedFirstNodeAdoptsMapWithoutARequest() throws InterruptedException {
     isFoundingRequested = false;
     startPeer(2).setClusterMap(EXISTING_MAP);
-    assertThat(createBootstrap(0).obtainMap()).isEqualTo(EXISTING_MAP);
+    assertThat(createWipedBootstrap(0, null).obtainMap()).isEqualTo(EXISTING_MAP);
   }
 
   @Test
-  void wipedNodeAdoptsNoMapOfAForeignCluster() throws InterruptedException {
+  void wipedNodeAdoptsNoMapOfAForeignCluster() {
     startPeer(0).setClusterMap(EXISTING_MAP.toBuilder().setClusterId("foreign"));
     startPeer(2).setClusterMap(EXISTING_MAP);
-    String clusterId = createBootstrap(1).obtainMap().getClusterId();
 
-    KnownBug.expectFailure("W60", "foreign", () -> assertThat(clusterId).isNotEqualTo("foreign"));
+    assertThatThrownBy(createWipedBootstrap(1, null)::runRound)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("--peers", "foreign", "existing", "--cluster-id");
+    assertThat(createWipedBootstrap(1, "existing").runRound()).contains(EXISTING_MAP);
+  }
+
+  /** A retired cluster had the same --peers, so its map lists the silent ones. */
+  @Test
+  void wipedNodeAdoptsNoForeignMapWhileItsOwnClusterIsDown() {
+    new LastClusterRecord(createWipedConfig(1, null)).writeClusterId("existing");
+    startPeer(0).setClusterMap(EXISTING_MAP.toBuilder().setClusterId("foreign"));
+
+    assertThatThrownBy(createWipedBootstrap(1, null)::runRound)
+        .hasMessageContainingAll("foreign", "was in cluster existing", "--cluster-id");
+    assertThat(createWipedBootstrap(1, "existing").runRound()).isEmpty();
+    startPeer(0).setClusterMap(EXISTING_MAP);
+    assertThat(createWipedBootstrap(1, null).runRound()).contains(EXISTING_MAP);
+  }
+
+  @Test
+  void usedMachineFoundsANewCluster() {
+    new LastClusterRecord(createWipedConfig(1, null)).writeClusterId("retired");
+    ClusterMap.Builder map = EXISTING_MAP.toBuilder();
+    map.getNodesBuilder(1).setFoundingNonce(WIPED_NONCE);
+    startPeer(0).setClusterMap(map);
+    assertThat(createWipedBootstrap(1, null).runRound()).contains(map.build());
+  }
+
+  @Test
+  void createsNoClusterUnderAClusterId() {
+    startPeer(1);
+    startPeer(2);
+    assertThatThrownBy(createWipedBootstrap(0, "existing")::runRound)
+        .hasMessageContainingAll("--cluster-id", "node init");
   }
 
   @Test
@@ -97,7 +132,7 @@ class BootstrapTest {
 
   @Test
   void wipedFirstNodeWaitsForTheOnlyPeerWithMap() {
-    Bootstrap bootstrap = createBootstrap(0);
+    Bootstrap bootstrap = createWipedBootstrap(0, null);
     startPeer(1);
     assertThat(bootstrap.runRound()).isEmpty();
     startPeer(2).setClusterMap(EXISTING_MAP);
@@ -107,7 +142,7 @@ class BootstrapTest {
   @Test
   void wipedNodeRejoinsWhileFirstNodeIsDown() throws InterruptedException {
     startPeer(1).setClusterMap(EXISTING_MAP);
-    assertThat(createBootstrap(2).obtainMap()).isEqualTo(EXISTING_MAP);
+    assertThat(createWipedBootstrap(2, null).obtainMap()).isEqualTo(EXISTING_MAP);
   }
 
   /** The nodes start in random order over 30 s, and a round stands for 100 ms. */
@@ -182,6 +217,18 @@ class BootstrapTest {
     return new Bootstrap(createConfig(nodeId), 0, () -> isFoundingRequested, this::describePeer);
   }
 
+  private Bootstrap createWipedBootstrap(int nodeId, @Nullable String clusterId) {
+    return new Bootstrap(
+        createWipedConfig(nodeId, clusterId),
+        WIPED_NONCE,
+        () -> isFoundingRequested,
+        this::describePeer);
+  }
+
+  private NodeConfig createWipedConfig(int nodeId, @Nullable String clusterId) {
+    return createConfig(volume.resolve("data"), PEERS, nodeId, clusterId);
+  }
+
   private CompletableFuture<PeerDescription> describePeer(int nodeId) {
     return runningPeers.containsKey(nodeId)
         ? CompletableFuture.completedFuture(runningPeers.get(nodeId).build())
@@ -197,6 +244,11 @@ class BootstrapTest {
   }
 
   static NodeConfig createConfig(Path dataDirectory, List<String> peers, int nodeId) {
+    return createConfig(dataDirectory, peers, nodeId, /* clusterId= */ null);
+  }
+
+  static NodeConfig createConfig(
+      Path dataDirectory, List<String> peers, int nodeId, @Nullable String clusterId) {
     String client = "127.0.0.1:" + (nodeId + 1);
     return new NodeConfig(
         dataDirectory,
@@ -204,6 +256,7 @@ class BootstrapTest {
         new NodeConfig.Endpoint(peers.get(nodeId), peers.get(nodeId)),
         peers,
         List.of(),
+        clusterId,
         "east",
         "machine-" + nodeId,
         8,

@@ -12,16 +12,23 @@ import io.cedarleaf.tx.server.config.NodeConfig;
 import io.cedarleaf.tx.server.membership.Placement;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinerTest {
   private static final long NONCE = 7;
+
+  @TempDir private Path volume;
+  private @Nullable String clusterId;
+  private final List<String> joinedAddresses = new ArrayList<>();
 
   /** Node 0 has missed the decommission of node 2, at whose address an empty node starts. */
   @Test
@@ -59,22 +66,53 @@ class JoinerTest {
       rule = "A node joins no cluster while its --join addresses answer for two.")
   void refusesAddressesOfTwoClusters(int foreignNodeCount) {
     assertThatThrownBy(
-            () -> obtainMapBesideForeignCluster(foreignNodeCount, /* isMemberRunning= */ true))
+            () -> joinBesideForeignCluster(foreignNodeCount, /* isMemberRunning= */ true))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("--join", "foreign", BootstrapTest.EXISTING_MAP.getClusterId());
   }
 
   @Test
-  void joinsNoForeignClusterWhileItsOwnIsDown() throws InterruptedException {
-    ClusterMap map = obtainMapBesideForeignCluster(1, /* isMemberRunning= */ false);
+  @DetectsMutation(
+      name = "founding-join-majority",
+      rule = "An empty node enters no cluster that has at most half of its listed addresses.")
+  void joinsNoForeignClusterWhileItsOwnIsDown() {
+    assertThat(joinBesideForeignCluster(1, /* isMemberRunning= */ false)).isEmpty();
+    assertThat(joinedAddresses).isEmpty();
+  }
 
-    KnownBug.expectFailure(
-        "W60", "foreign", () -> assertThat(map.getClusterId()).isNotEqualTo("foreign"));
+  @Test
+  void joinsOnlyTheClusterOfItsOption() {
+    clusterId = BootstrapTest.EXISTING_MAP.getClusterId();
+    assertThat(joinBesideForeignCluster(2, /* isMemberRunning= */ false)).isEmpty();
+    assertThat(joinBesideForeignCluster(2, /* isMemberRunning= */ true))
+        .contains(BootstrapTest.EXISTING_MAP);
+    assertThat(joinedAddresses).isEmpty();
+  }
+
+  /** The limit that the fault model in docs/guarantees.md states. */
+  @Test
+  void newMachineJoinsAForeignClusterThatHasMostAddresses() {
+    assertThat(joinBesideForeignCluster(2, /* isMemberRunning= */ false))
+        .map(ClusterMap::getClusterId)
+        .contains("foreign");
+  }
+
+  @Test
+  void usedMachineJoinsAnotherClusterOnlyByItsId() {
+    new LastClusterRecord(createJoinConfig(BootstrapTest.createConfig(2), "127.0.0.1:11"))
+        .writeClusterId("existing");
+    assertThatThrownBy(() -> joinBesideForeignCluster(2, /* isMemberRunning= */ false))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("foreign", "was in cluster existing", "--cluster-id");
+    assertThat(joinedAddresses).isEmpty();
+
+    clusterId = "foreign";
+    assertThat(joinBesideForeignCluster(2, /* isMemberRunning= */ false)).isPresent();
   }
 
   /** Node 2 has an empty disk, and another cluster has reused the first of its two addresses. */
-  private static ClusterMap obtainMapBesideForeignCluster(
-      int foreignNodeCount, boolean isMemberRunning) throws InterruptedException {
+  private Optional<ClusterMap> joinBesideForeignCluster(
+      int foreignNodeCount, boolean isMemberRunning) {
     ClusterMap ownMap = BootstrapTest.EXISTING_MAP;
     ClusterMap foreignMap =
         Placement.createMap("foreign", ownMap.getNodesList().subList(0, foreignNodeCount), 8);
@@ -91,24 +129,27 @@ class JoinerTest {
                   ? completedFuture(createDescription(ownMap))
                   : failedFuture(new IOException("connection refused"));
             },
-            (_, node) ->
-                completedFuture(
-                    createDescription(
-                        foreignMap.toBuilder().addNodes(node.toBuilder().setNodeId(1)).build())))
-        .obtainMap();
+            (address, node) -> {
+              joinedAddresses.add(address);
+              var addedNode = node.toBuilder().setNodeId(foreignNodeCount);
+              return completedFuture(
+                  createDescription(foreignMap.toBuilder().addNodes(addedNode).build()));
+            })
+        .tryJoin(0);
   }
 
   private static PeerDescription createDescription(ClusterMap map) {
     return PeerDescription.newBuilder().setClusterMap(map).build();
   }
 
-  private static NodeConfig createJoinConfig(NodeConfig founder, String... joinAddresses) {
+  private NodeConfig createJoinConfig(NodeConfig founder, String... joinAddresses) {
     return new NodeConfig(
-        Path.of("unused"),
+        volume.resolve("data"),
         founder.client(),
         founder.peer(),
         List.of(),
         List.of(joinAddresses),
+        clusterId,
         founder.zone(),
         founder.machineId(),
         /* shardCount= */ null,

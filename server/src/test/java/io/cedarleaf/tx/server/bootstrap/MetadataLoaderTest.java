@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.config.NodeConfig;
 import io.cedarleaf.tx.server.proto.PeerDescription;
@@ -11,27 +12,51 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MetadataLoaderTest {
-  private static final NodeConfig CONFIG = BootstrapTest.createConfig(1);
-
-  @TempDir private Path path;
+  private Path path;
+  private @Nullable String clusterId;
   private int initializationCount;
+
+  @BeforeEach
+  void chooseDataDirectory(@TempDir Path volume) {
+    path = volume.resolve("data");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "founding-last-cluster",
+      rule = "A used machine enters another cluster only with --cluster-id.")
+  void replacedDiskEntersAnotherClusterOnlyByItsId() throws Exception {
+    ClusterMap otherMap = BootstrapTest.EXISTING_MAP.toBuilder().setClusterId("other").build();
+    startNode(path, BootstrapTest.EXISTING_MAP);
+    assertThatThrownBy(() -> startNode(path.resolveSibling("second"), otherMap))
+        .hasMessageContaining("was in cluster existing");
+
+    clusterId = "other";
+    assertThatThrownBy(() -> startNode(path, otherMap))
+        .hasMessageContaining("--cluster-id is other");
+    startNode(path.resolveSibling("second"), otherMap);
+    clusterId = null;
+    assertThat(startNode(path.resolveSibling("third"), otherMap)).isEqualTo(otherMap);
+  }
 
   @Test
   @DetectsMutation(
       name = "founding-nonce",
       rule = "Only the data directory that took part in the founding starts with new replicas.")
-  void initializesReplicasOnceAndOnlyOnTheFoundingDisk(@TempDir Path otherPath) throws Exception {
+  void initializesReplicasOnceAndOnlyOnTheFoundingDisk() throws Exception {
     ClusterMap.Builder firstMap = BootstrapTest.EXISTING_MAP.toBuilder();
     try (var directory = new DataDirectory(path)) {
-      firstMap.setNodes(1, new MetadataLoader(CONFIG, directory).createDescription().getNode());
+      firstMap.setNodes(
+          1, new MetadataLoader(createConfig(path), directory).createDescription().getNode());
     }
-    startNode(otherPath, firstMap.build());
+    startNode(path.resolveSibling("other"), firstMap.build());
     assertThat(initializationCount).isZero();
 
     startNode(path, firstMap.build());
@@ -58,9 +83,9 @@ class MetadataLoaderTest {
 
   private ClusterMap startNode(Path dataPath, ClusterMap... peerMaps)
       throws IOException, InterruptedException {
-    Iterator<ClusterMap> answers = List.of(peerMaps).iterator();
+    Iterator<ClusterMap> answers = Iterators.cycle(peerMaps);
     try (var directory = new DataDirectory(dataPath)) {
-      return new MetadataLoader(CONFIG, directory)
+      return new MetadataLoader(createConfig(dataPath), directory)
           .obtainMetadata(
               _ ->
                   CompletableFuture.completedFuture(
@@ -69,6 +94,10 @@ class MetadataLoaderTest {
               (_, _) -> initializationCount++)
           .getClusterMap();
     }
+  }
+
+  private NodeConfig createConfig(Path dataPath) {
+    return BootstrapTest.createConfig(dataPath, BootstrapTest.PEERS, 1, clusterId);
   }
 
   private void deleteFiles(String pattern) throws IOException {

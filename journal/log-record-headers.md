@@ -43,3 +43,10 @@ An entry holds all commands of one shard and turn. At 4 KB, the 11 bytes are 0.3
 
 One test noticed. The fixture of `BlobCollectorTest` wrote a release after each value of about 216 bytes. With the larger records, the collector copied 484,242 bytes, against a limit of 427,306.
 A node releases once per checkpoint, so that test now releases every 16 entries, with the same limits.
+
+Three simulation tests depended on the old sizes too. In `UnreadableValueTest` and `SoleReplicaDamageTest`, the collector now moved a value of 5,000 bytes out of its segment before
+the injected read errors, so the value has 10,000. In `NodeLoopTest`, a random flip now hit a value in a segment that is also a blob file, so the test lets that repair finish first.
+
+## A mistake
+
+The first version left the scrubber comparing the removed payload checksum, so it reported every segment as damaged. `FileScrubberTest` showed that.

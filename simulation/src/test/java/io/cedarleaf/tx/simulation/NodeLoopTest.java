@@ -195,6 +195,12 @@ class NodeLoopTest {
     cluster.getNode(2).start();
 
     assertThat(getCount("log_corruption_found")).isOne();
+    // A segment may also be a blob file, whose damage only a read of its values reveals at once.
+    cluster.waitUntilReady();
+    cluster.moveLeader(0, 2);
+    assertThat(cluster.waitFor(client.read(writtenKeys)).getRecordsList())
+        .hasSameSizeAs(writtenKeys)
+        .allMatch(record -> record.getValue().size() == 1_000);
     assertHoldsAllData(2);
   }
 

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SoleReplicaDamageTest extends ScriptedTest {
-  private static final ByteString VALUE = ByteString.copyFromUtf8("value".repeat(1_000));
+  /** Fills most of its log segment, or the collector would move it before the read errors. */
+  private static final ByteString VALUE = ByteString.copyFromUtf8("value".repeat(2_000));
 
   @Test
   @DetectsMutation(

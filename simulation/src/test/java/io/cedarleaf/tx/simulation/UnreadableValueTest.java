@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** The operator accepts a loss while the intact blob files of all nodes are unreadable. */
 class UnreadableValueTest extends ScriptedTest {
-  private static final ByteString VALUE = ByteString.copyFromUtf8("value".repeat(1_000));
+  /** Fills most of its log segment, or the collector would move it before the read errors. */
+  private static final ByteString VALUE = ByteString.copyFromUtf8("value".repeat(2_000));
 
   /** Includes a pass of the scrubber, which has the collector empty the files, and flushes. */
   private static final Duration COLLECTION_TIME = Duration.ofSeconds(130);

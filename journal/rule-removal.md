@@ -13,6 +13,8 @@ A passing test does not show that it would notice the loss of a rule. Most rules
 | A patch per rule, caught by random simulation | Not chosen. It costs many seeds per patch, and a seed stops reaching its interleaving when unrelated code changes. |
 | A patch per rule, caught by one scripted test | Chosen. The script also documents the counterexample. |
 
+Markers in the source have since replaced the patch files; see [mutation-markers.md](mutation-markers.md). The names are the same.
+
 The cost is that patches go stale: three stopped applying within minutes, when the waiting of reads was rewritten. So the transaction patches have one line of context, and `bin/test` checks that all apply (1.6 s). The runner builds with Maven once, and then calls `javac` and JUnit directly.
 
 ## Rules that are redundant in part

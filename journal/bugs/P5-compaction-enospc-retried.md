@@ -8,6 +8,6 @@
 
 **Fix.** `CompactionFailureListener` declines the recovery, and the next flush reports the error, as it does for `EIO`.
 
-**Test.** The scenario `COMPACTION_SYNC_WITHOUT_SPACE` of `UnreadableSectorTest`, with the patch `storage-compaction-no-space`.
+**Test.** The scenario `COMPACTION_SYNC_WITHOUT_SPACE` of `UnreadableSectorTest`, with the mutation `storage-compaction-no-space`.
 
 **Cost.** A node now exits if another program fills its disk during a compaction. A compaction that is known not to fit still only waits.

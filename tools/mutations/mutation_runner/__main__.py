@@ -4,12 +4,14 @@ import argparse
 import difflib
 import math
 import os
+import signal
 import subprocess
 import sys
 import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from test_runner.catalog import DETERMINISTIC_MODULES
@@ -89,10 +91,12 @@ def run_mutations(
     with (
         tempfile.TemporaryDirectory(prefix="mutations-") as work_directory,
         ThreadPoolExecutor(job_count) as pool,
+        ExitStack() as exit_stack,
     ):
         executor = Executor(
             Path(work_directory), mutations[0].test.get_module(), job_count, time_limit_seconds
         )
+        exit_stack.callback(executor.cancel_run)
         print("| Mutation | Rule | Test | Result | Seconds |\n|---|---|---|---|---:|")
         for test_results in pool.map(
             lambda item: list(executor.run_mutants(*item)), mutations_by_test.items()
@@ -161,7 +165,10 @@ def main() -> int:
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         sys.exit(main())
+    except KeyboardInterrupt:
+        sys.exit("tools/mutations/run: interrupted")
     except (OSError, subprocess.CalledProcessError) as error:
         sys.exit(f"tools/mutations/run: {error}")

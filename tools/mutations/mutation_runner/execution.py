@@ -11,6 +11,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from test_runner.catalog import JAVA_OPTIONS
+from test_runner.job import kill_process_group
 from test_runner.workers import PORTS
 
 from .catalog import Mutation, TestMethod
@@ -91,6 +92,7 @@ class Executor:
         self._work_directory = work_directory
         self._launcher_directory = work_directory / "launcher"
         self._tool_directory = Path(os.environ["JAVA_HOME"], "bin")
+        self._running_process_ids: set[int] = set()
         self._free_port_ranges: SimpleQueue[str] = SimpleQueue()
         for port_range in split_port_range(job_count):
             self._free_port_ranges.put(port_range)
@@ -113,6 +115,12 @@ class Executor:
             except TimeLimitError:
                 outcome, output = SKIPPED, ""
             yield Result(mutation, outcome, output, time.monotonic() - start_time)
+
+    def cancel_run(self) -> None:
+        """Kills the running processes, and starts no further ones."""
+        self._deadline = time.monotonic()
+        for process_id in list(self._running_process_ids):
+            kill_process_group(process_id)
 
     def _run_mutant(self, mutation: Mutation) -> tuple[str, str]:
         overlay_directory = self._work_directory / "mutants" / mutation.name
@@ -159,22 +167,27 @@ class Executor:
             raise TimeLimitError
         with tempfile.TemporaryFile("w+", encoding="utf-8", errors="replace") as log:
             port_range = self._free_port_ranges.get()
+            process = subprocess.Popen(
+                command,
+                cwd=directory,
+                env=os.environ | {PORT_RANGE_VARIABLE: port_range},
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                process_group=0,
+            )
+            self._running_process_ids.add(process.pid)
             try:
-                status = subprocess.call(
-                    command,
-                    cwd=directory,
-                    env=os.environ | {PORT_RANGE_VARIABLE: port_range},
-                    stdin=subprocess.DEVNULL,
-                    stdout=log,
-                    stderr=log,
-                    timeout=timeout_seconds,
-                )
+                status = process.wait(timeout_seconds)
                 error = f"exited with status {status}" if status else None
             except subprocess.TimeoutExpired:
                 if timeout_seconds < PROCESS_TIMEOUT_SECONDS:
                     raise TimeLimitError from None
                 error = f"timed out after {PROCESS_TIMEOUT_SECONDS} s"
             finally:
+                kill_process_group(process.pid)  # Includes the nodes that a test has started.
+                self._running_process_ids.remove(process.pid)
+                process.wait()
                 self._free_port_ranges.put(port_range)
             log.seek(0)
             return error, log.read()

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
@@ -29,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -61,6 +63,7 @@ final class UnreadableSectorScenarios {
   private static final String INTERMITTENT_MARKER = "flakyblk".toUpperCase(Locale.ROOT);
 
   private static final List<Integer> GROUPS = List.of(0, 1, 2);
+  private static final Duration MAX_RECOVERY_DURATION = Duration.ofSeconds(4);
   private static final int ROW_COUNT = 300;
   private static final int ENTRY_COUNT = 8;
 
@@ -232,6 +235,13 @@ final class UnreadableSectorScenarios {
                 }
               })
           .hasMessageContaining("While fdatasync");
+      // A flush also fails during RocksDB's automatic recovery, so the failure must outlast that.
+      long deadlineNanos = System.nanoTime() + MAX_RECOVERY_DURATION.toNanos();
+      while (System.nanoTime() - deadlineNanos < 0) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        assertThatThrownBy(store::flush, "a later flush succeeded")
+            .hasMessageContaining("While fdatasync");
+      }
     }
     assertThat(trigger).doesNotExist();
   }

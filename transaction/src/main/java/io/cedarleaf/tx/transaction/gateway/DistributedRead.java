@@ -104,7 +104,6 @@ final class DistributedRead implements TimestampWaiter {
   void receiveReply(TransactionMessage reply, int firstIndex) {
     if (reply.getReply().hasBlockedTimestamp()) {
       client.resetStartTime();
-      // mutation transaction-stale-retry: replace `true` with `false`
       isSnapshotStale = true;
       readAt(reply.getReply().getBlockedTimestamp() - 1);
     } else if (isRetryableExpiry(reply)) {
@@ -124,6 +123,7 @@ final class DistributedRead implements TimestampWaiter {
    * the expiry has another cause and is final.
    */
   private boolean isRetryableExpiry(TransactionMessage reply) {
+    // mutation transaction-stale-retry: replace `isSnapshotStale ||` with `!isSnapshotStale &&`
     return (isSnapshotStale || client.getRead().snapshot == 0)
         && snapshot > expiredSnapshot
         && reply.getReply().getResponse().getRefusal().getCode() == RefusalCode.SNAPSHOT_EXPIRED;

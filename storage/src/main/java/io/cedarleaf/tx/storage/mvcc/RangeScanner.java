@@ -138,7 +138,7 @@ final class RangeScanner {
   private boolean visitKey(RecordKey recordKey, byte @Nullable [] row, boolean isAtRow) {
     // mutation storage-scan-page-work: replace `++skippedCount` with `skippedCount`
     boolean fits =
-        row == null || recordKey.getType(row) == RecordKey.TOMBSTONE
+        (row == null || recordKey.getType(row) == RecordKey.TOMBSTONE)
             ? ++skippedCount <= RecordReader.MAX_SKIPPED_KEY_COUNT
             : tryAddRecord(recordKey, row, isAtRow);
     if (!fits) {

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import com.google.common.collect.Comparators;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -45,7 +44,9 @@ final class LogTrim {
 
   private void addTrim(Step trim) {
     if (trim.hasThrough()) {
-      through = Comparators.max(through, trim.getThrough(), EntryPositions.ORDER);
+      if (EntryPositions.ORDER.compare(trim.getThrough(), through) > 0) {
+        through = trim.getThrough();
+      }
       return;
     }
     while (keptAppendIndexes.size() > trim.getKeepNewest()) {

@@ -281,8 +281,11 @@ final class ReadChecker {
   }
 
   private static boolean isAfter(ScanRequest scan, String item, @Nullable String bound) {
-    return bound == null
-        || ItemRange.ITEM_ORDER.compare(item, bound) * (scan.getReverse() ? -1 : 1) > 0;
+    if (bound == null) {
+      return true;
+    }
+    int order = ItemRange.ITEM_ORDER.compare(item, bound);
+    return scan.getReverse() ? order < 0 : order > 0;
   }
 
   private static int getPageSize(int limit) {

@@ -203,7 +203,7 @@ def stop_node_behind_cut_link(cluster, workload, _node):
 
 
 def fail_over_oracle(cluster, _workload, _node):
-    """No new leader's oracle timestamps may shorten a lifetime. Each pause exceeds the election timeout."""
+    """No new oracle leader may shorten a lifetime. Each pause exceeds the election timeout."""
     for _ in range(12):
         leader = cluster.find_oracle_leader()
         cluster.signal_nodes(signal.SIGSTOP, leader)

@@ -43,7 +43,7 @@ final class LoadBalancer implements AutoCloseable {
 
   private static void forwardConnection(Socket source, int port) {
     try (source;
-        var target = new Socket(Ports.HOST, port)) {
+        var target = new Socket(InetAddress.ofLiteral(Ports.HOST), port)) {
       Thread.startVirtualThread(() -> copyBytes(source, target));
       copyBytes(target, source);
     } catch (IOException e) {

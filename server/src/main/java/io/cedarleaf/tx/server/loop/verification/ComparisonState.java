@@ -20,7 +20,7 @@ public final class ComparisonState {
   public final Quarantine quarantine;
   public final CopyVerification copyVerification;
 
-  SlicePosition position = SlicePosition.getDefaultInstance();
+  public SlicePosition position = SlicePosition.getDefaultInstance();
 
   /** The earliest start of the next round. */
   public long dueNanos;

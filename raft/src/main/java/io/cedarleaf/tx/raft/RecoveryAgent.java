@@ -141,7 +141,8 @@ final class RecoveryAgent {
         .setLost(state.voter.isLost())
         .setDamaged(store.isDamaged())
         .setStoreUsable(store.isUsable())
-        .setExpectsLeader(elector.expectsLeader())
+        // The end of an install can make the log newer than this report says.
+        .setExpectsLeader(elector.expectsLeader() || store instanceof StoreState.Installing)
         .setServing(
             elector.getLeaderId() == state.nodeId
                 && log.getTermAt(log.getCommitIndex()) == state.getTerm()

@@ -120,7 +120,7 @@ final class Leader {
     if (replicator == null) {
       return;
     }
-    membershipChanging |= message.getNonce() != replicator.getNonce();
+    membershipChanging |= message.getNonce() != replicator.getProcess().nonce();
     if (!replicator.acceptSender(message)) {
       return;
     }

@@ -358,7 +358,7 @@ final class DemotionTest {
     assertThat(cluster.getLeader()).isNull();
     assertThat(nodeC.replica.isRecovering()).isTrue();
 
-    nodeC.trustDisk();
+    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
     assertThat(cluster.commitValue()).isGreaterThan(index);
     cluster.runUntil(() -> !nodeC.replica.isRecovering());
   }

@@ -89,7 +89,7 @@ final class RecoveryTest {
     cluster.runTicks(300);
     assertThat(cluster.getLeader()).isNull();
 
-    nodeB.trustDisk();
+    nodeB.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
     assertThat(cluster.commitValue()).isGreaterThan(index);
   }
 
@@ -103,7 +103,7 @@ final class RecoveryTest {
     for (TestNode node : List.of(nodeA, nodeB)) {
       cluster.runTicks(300);
       assertThat(cluster.getLeader()).isNull();
-      node.trustDisk();
+      node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
     }
     cluster.commitValue();
     cluster.runUntil(() -> !nodeA.replica.isRecovering() && !nodeB.replica.isRecovering());

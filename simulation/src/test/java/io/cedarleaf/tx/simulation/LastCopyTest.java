@@ -201,7 +201,7 @@ class LastCopyTest extends ScriptedTest {
         () -> cluster.getReplicaStatuses(0).stream().allMatch(ReplicaStatus::getBlockedByDataLoss));
 
     for (SimulatedNode node : cluster.getNodes()) {
-      node.acceptDataLoss();
+      node.trustDisk(/* acceptDataLoss= */ true);
       cluster.runFor(Duration.ofSeconds(10));
     }
   }
@@ -459,7 +459,7 @@ class LastCopyTest extends ScriptedTest {
         "node 2 is damaged and knows no leader",
         () -> node.getReplicaStatuses().getFirst().getBlockedByDataLoss());
 
-    node.acceptDataLoss();
+    node.trustDisk(/* acceptDataLoss= */ true);
     cluster.runFor(Duration.ofMillis(isolationMillis));
     if (isolationMillis >= 5000) {
       assertThat(node.getReplicaStatuses().getFirst().getLostKeysList()).hasSize(1);
@@ -541,7 +541,7 @@ class LastCopyTest extends ScriptedTest {
                 .map(node -> node.getReplicaStatuses().getFirst())
                 .allMatch(
                     status -> !status.getDamage().isEmpty() && status.getBlockedByDataLoss()));
-    nodes.forEach(SimulatedNode::acceptDataLoss);
+    nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
   }
 
   private void assertValueReturns() {

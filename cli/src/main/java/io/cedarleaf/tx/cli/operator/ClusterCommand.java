@@ -26,8 +26,7 @@ import picocli.CommandLine.Option;
       ClusterCommand.Start.class,
       ClusterCommand.Stop.class,
       ConfigureCommand.class,
-      TrustDisksCommand.class,
-      RecoverCommand.class
+      TrustDisksCommand.class
     })
 public final class ClusterCommand {
   @Command(

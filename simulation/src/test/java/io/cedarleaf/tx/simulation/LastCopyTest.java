@@ -182,6 +182,10 @@ class LastCopyTest extends ScriptedTest {
   void acceptsLossOnFollowersWhoseFailedReadsBlockTheirRepair() throws IOException {
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
     writeValue(0, ITEM);
+    // The collector does not rewrite a blob file of mostly live values.
+    for (int index = 0; index < 8; index++) {
+      writeValue(0, OTHER_ITEM + index);
+    }
     cluster.runFor(FLUSH_TIME);
     List<MemoryDirectory> directories = List.of(getBlobFiles(0), getBlobFiles(1), getBlobFiles(2));
     for (MemoryDirectory files : directories) {

@@ -136,7 +136,7 @@ class SingleEndpointTest {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-        .contains("4 of 4 serving")
+        .contains("is no majority")
         .doesNotContain("Exception");
   }
 

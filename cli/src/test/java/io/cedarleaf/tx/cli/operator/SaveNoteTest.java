@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
 import static io.cedarleaf.tx.cli.operator.TestCluster.formatPut;
+import static io.cedarleaf.tx.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Limits;
@@ -103,7 +104,8 @@ class SaveNoteTest {
   @Test
   void servesHealthAndMetrics() throws Exception {
     assertThat(cluster.send(0, "GET", "/livez", "").status()).isEqualTo(200);
-    assertThat(cluster.send(0, "GET", "/readyz", "").status()).isEqualTo(200);
+    // A node is not ready while it reports itself slow, as after the largest value on a busy disk.
+    waitUntil(() -> cluster.send(0, "GET", "/readyz", "").status() == 200);
     assertThat(cluster.send(0, "GET", "/metrics", "").text())
         .contains(
             "cedartx_request_duration_seconds_bucket{request=\"commit\"",

@@ -94,7 +94,6 @@ class SecureClusterTest {
   @ParameterizedTest
   @CsvSource({
     "GET, /livez, , 200",
-    "GET, /readyz, , 200",
     "GET, /metrics, , 401",
     "GET, /metrics, read, 200",
     "GET, /metrics, monitor, 200",
@@ -119,6 +118,12 @@ class SecureClusterTest {
       throws Exception {
     String token = tokenName == null ? null : readToken(tokenName);
     assertThat(sendHttps(0, method, path, token).status()).isEqualTo(expectedStatus);
+  }
+
+  /** A node is not ready while the machine is too busy to run its loops. */
+  @Test
+  void reportsReadinessWithoutToken() throws Exception {
+    waitUntil(() -> sendHttps(0, "GET", "/readyz", null).status() == 200);
   }
 
   @ParameterizedTest

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.grpc;
 
-import static io.cedarleaf.tx.server.Conditions.waitUntil;
+import static io.cedarleaf.tx.testing.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.http;
 
-import static io.cedarleaf.tx.server.Conditions.waitUntil;
+import static io.cedarleaf.tx.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

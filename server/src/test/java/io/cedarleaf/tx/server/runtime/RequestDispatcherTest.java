@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.runtime;
 
-import static io.cedarleaf.tx.server.Conditions.waitUntil;
+import static io.cedarleaf.tx.testing.Conditions.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 

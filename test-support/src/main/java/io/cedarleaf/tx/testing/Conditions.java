@@ -1,20 +1,19 @@
-package io.cedarleaf.tx.server;
+package io.cedarleaf.tx.testing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.Callable;
 
-/** Waits for the work of other threads. */
+/** Waits for the work of other threads and processes. */
 public final class Conditions {
   private Conditions() {}
 
   public static void waitUntil(Callable<Boolean> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
     while (!condition.call()) {
-      assertThat(System.nanoTime() - deadlineNanos)
-          .as("nanoseconds after the timeout")
-          .isNegative();
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new AssertionError("The condition is still false after 30 s");
+      }
       Thread.sleep(50);
     }
   }

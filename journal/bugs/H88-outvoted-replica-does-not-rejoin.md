@@ -1,6 +1,6 @@
 # H88: a damaged replica does not rejoin after an accepted loss has outvoted it
 
-Open. One fix was reverted.
+In 0.8.0, the [recovery protocol](../recovery-protocol.md) replaces the rules below. The tests are `AcceptedLossTest` in `raft` and in `simulation`. The rest of this file describes earlier releases.
 
 **Found by** an independent tester of the fix of L45, a model, on real processes.
 

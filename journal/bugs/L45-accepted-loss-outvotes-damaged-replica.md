@@ -1,5 +1,7 @@
 # L45: `--accept-data-loss` discarded the commits of a running replica with one damaged value
 
+In 0.8.0, the [recovery protocol](../recovery-protocol.md) replaces the rules below. The tests are `AcceptedLossTest` in `raft` and in `simulation`. The rest of this file describes earlier releases.
+
 **Found by** an independent tester of the fix of [L39](L39-accepted-loss-outvotes-running-replica.md), a model, on real processes.
 
 **Symptom.** Nodes 1 and 2 are wiped. Node 0 runs with all commits and one flipped bit in a blob. The operator accepts the loss on nodes 1, 2 and 0, some seconds apart.

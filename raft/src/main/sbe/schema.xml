@@ -30,15 +30,13 @@
     <set name="SenderFlags" encodingType="uint8">
       <choice name="recovering" description="The sender does not know itself to be admitted.">0</choice>
       <choice name="lost" description="It is known to have lost entries or votes, and has not been admitted since.">1</choice>
-      <choice name="trusted" description="An operator has declared its disk current, so it counts although it is not named.">2</choice>
-      <choice name="dataLossAccepted" description="It is trusted, and counts even if commits are lost.">3</choice>
     </set>
   </types>
 
   <sbe:message name="Header" id="1">
     <field name="term" id="1" type="int64" description="The sender's term."/>
     <field name="nonce" id="2" type="int64" description="Identifies the sender's process. Random, so nonces have no order, and never 0."/>
-    <field name="admissionIndex" id="3" type="int64" description="An index at which the committed membership named the sender, or 0."/>
+    <field name="admissionIndex" id="3" type="int64" description="An index at which the committed membership named the sender in the generation of term, or 0."/>
     <field name="group" id="4" type="int32"/>
     <field name="sourceId" id="5" type="int32"/>
     <field name="targetId" id="6" type="int32"/>

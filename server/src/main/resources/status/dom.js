@@ -33,7 +33,8 @@ export function renderTable(table, columns, rows) {
 
 export function formatNumber(value) {
   if (value === null || value === undefined) return MISSING;
-  return Number(value).toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
+  const number = typeof value === "bigint" ? value : Number(value);
+  return number.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
 }
 
 export function formatBytes(bytes) {

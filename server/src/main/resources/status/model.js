@@ -40,7 +40,7 @@ function summarizeGroup(placement, index, reports) {
   // A leader that was cut off may not have noticed yet that a later term has begun.
   const [leader] = replicas
     .filter((replica) => replica.status?.serving)
-    .sort((left, right) => right.status.term - left.status.term);
+    .sort((left, right) => Number(BigInt(right.status.term) - BigInt(left.status.term)));
   const commitIndex = findMaximum(replicas.map((replica) => replica.status?.commitIndex ?? 0));
   for (const replica of replicas) {
     if (!replica.status) {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cedarleaf.tx.raft.StoreState.Damaged;
+import io.cedarleaf.tx.raft.StoreState.Diverged;
 import io.cedarleaf.tx.raft.StoreState.Erased;
 import io.cedarleaf.tx.raft.StoreState.Failing;
 import io.cedarleaf.tx.raft.StoreState.Installing;
@@ -15,12 +16,15 @@ final class Applier {
   private final RaftLog log;
   private final LogReader reader;
   private long appliedIndex;
+  // An earlier process may have applied the entries up to this index after the checkpoint.
+  private long replayEndIndex;
   private StoreState store;
 
   Applier(RaftLog log, int nodeId, long checkpointIndex) {
     this.log = log;
     reader = new LogReader(log, nodeId);
     appliedIndex = checkpointIndex;
+    replayEndIndex = log.getLastIndex();
     store = checkpointIndex < log.getBaseIndex() ? new Erased("") : new Intact();
   }
 
@@ -77,12 +81,12 @@ final class Applier {
   }
 
   /** Accepts a snapshot only if the log cannot bring the store to the same position. */
-  boolean beginInstall(SnapshotMetadata metadata) {
+  boolean beginInstall(SnapshotMetadata metadata, boolean isSuspended) {
     long index = metadata.getIndex();
     boolean useful =
         log.containsEntry(index, metadata.getTerm())
             ? needsSnapshot()
-            : index > log.getCommitIndex();
+            : index > log.getCommitIndex() || isSuspended;
     if (store instanceof Installing || !useful) {
       return false;
     }
@@ -90,9 +94,13 @@ final class Applier {
     return true;
   }
 
-  void finishInstall() {
+  void finishInstall(boolean isSuspended) {
     SnapshotMetadata metadata = requireInstall().snapshot();
+    if (isSuspended) {
+      log.clearCommitIndex();
+    }
     log.restoreCheckpoint(metadata);
+    replayEndIndex = 0;
     appliedIndex = metadata.getIndex();
     store = new Intact();
   }
@@ -100,6 +108,22 @@ final class Applier {
   void abortInstall() {
     store = new Erased(requireInstall().damage());
     appliedIndex = 0;
+  }
+
+  /** Returns whether the store may hold writes of the log's entry at index. */
+  boolean mayHaveApplied(long index) {
+    return index <= Math.max(log.getCommitIndex(), replayEndIndex);
+  }
+
+  void markStoreDiverged() {
+    store = store instanceof Failing(String damage) ? new Damaged(damage) : new Diverged();
+  }
+
+  /** The next generation may continue this replica's log. */
+  void clearDivergence() {
+    if (store instanceof Diverged) {
+      store = new Intact();
+    }
   }
 
   void markStoreFailing(String cause) {

@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.LogPosition;
+import io.cedarleaf.tx.raft.proto.RecoveryPlan;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRefusal;
@@ -44,7 +44,6 @@ final class Elector {
     leaderContactTick = state.nowTick;
     election = null;
     failedElectionCount = 0;
-    state.damagedLogReports.clear();
     resetDeadline();
   }
 
@@ -83,11 +82,6 @@ final class Elector {
   void handleNodeDown(int nodeId, int successorIndex) {
     if (election != null) {
       election.handleNodeDown(nodeId);
-    }
-    // mutation raft-accepted-loss-damaged-restart: replace condition with `nodeId != state.nodeId`
-    if (!hasAcceptedLoss() && !state.damagedLogReports.hasPeerAcceptedLoss()) {
-      // A later acceptance covers the nodes that are down by then.
-      state.damagedLogReports.removeReport(nodeId);
     }
     if (nodeId != leaderId || nodeId == state.nodeId) {
       return;
@@ -136,6 +130,24 @@ final class Elector {
     }
   }
 
+  /** Campaigns as the source of plan, unless this replica has changed since its report. */
+  void handleRecoveryPlan(RecoveryPlan plan) {
+    if (!expectsLeader()
+        && Memberships.getNonce(plan.getMembership(), state.nodeId) == state.nonce
+        && state.log.compareWith(plan.getLogEnd()) == 0
+        && Generations.isEarlier(state.getTerm(), plan.getTerm())
+        && state.applier.getStoreState().isUsable()) {
+      resetDeadline();
+      election = Election.createRecoveryPreVote(state, plan);
+      election.requestVotes();
+    }
+  }
+
+  /** Returns whether this replica knows a leader, or campaigns as the source of a recovery. */
+  boolean expectsLeader() {
+    return leaderId != Memberships.NO_NODE || (election != null && election.isRecovery());
+  }
+
   void handleTimeoutNow(TimeoutNow transfer) {
     boolean isNamed = Memberships.getNonce(state.log.getMembership(), state.nodeId) == state.nonce;
     // With a Failing store, this replica would lead without serving or sending a snapshot. The
@@ -164,11 +176,7 @@ final class Elector {
     }
   }
 
-  void handleRefusal(int sourceId, VoteRefusal refusal) {
-    if (refusal.getRequestNonce() == state.nonce
-        && state.log.compareWith(refusal.getDamagedLogEnd()) < 0) {
-      state.damagedLogReports.addReport(sourceId, refusal.getDamagedLogEnd());
-    }
+  void handleRefusal(VoteRefusal refusal) {
     if (election != null) {
       election.handleRefusal(refusal);
     }
@@ -196,55 +204,13 @@ final class Elector {
     }
   }
 
-  /**
-   * A damaged replica cannot show its newer log by campaigning until its own loss is accepted. If
-   * message is a start notice, which has no log position, its sender compares the logs.
-   */
-  void reportNewerDamagedLog(RaftMessage message) {
-    // mutation raft-accepted-loss-damaged-copy: replace `hasAcceptedLoss()` with `hasAcceptedLoss()
-    // && !state.voter.isLost()`
-    if (state.applier.getStoreState().isDamaged()
-        && !hasAcceptedLoss()
-        && state.log.compareWith(message.getControl().getVoteRequest().getLastPosition()) > 0) {
-      var refusal =
-          VoteRefusal.newBuilder()
-              .setRequestNonce(message.getNonce())
-              .setDamagedLogEnd(state.log.getPosition(state.log.getLastIndex()));
-      state.queueMessage(
-          message.getSourceId(), ControlMessage.newBuilder().setVoteRefusal(refusal));
-    }
-  }
-
-  /** Returns whether this replica waits for a damaged replica with a newer log. */
-  boolean awaitsDamagedReplica() {
-    return !state.damagedLogReports.isEmpty()
-        && (hasAcceptedLoss()
-            || state.damagedLogReports.hasPeerAcceptedLoss()
-            || (election != null && election.needsAcceptedLoss()));
-  }
-
-  /** The candidate may have dropped or never received a report that this replica holds. */
-  private boolean isBlockedByDamagedLog(RaftMessage request) {
-    // mutation raft-accepted-loss-admitted-candidate: replace `state` with `request.isRecovering()
-    // && state`
-    // mutation raft-accepted-loss-admitted-voter: replace `(hasAcceptedLoss() || request.getTrust()
-    // == Trust.DATA_LOSS_ACCEPTED)` with `hasAcceptedLoss()`
-    return (hasAcceptedLoss() || request.getTrust() == Trust.DATA_LOSS_ACCEPTED)
-        && state.damagedLogReports.hasLogNewerThan(
-            request.getControl().getVoteRequest().getLastPosition());
-  }
-
-  private boolean hasAcceptedLoss() {
-    return state.voter.getProcess().trust() == Trust.DATA_LOSS_ACCEPTED;
-  }
-
   /** Moves from a won pre-vote to the vote. Returns the election once that is won too. */
   @Nullable Election advanceElection() {
     if (election == null || !election.isWon()) {
       return null;
     }
     // mutation raft-committed-position-recheck: replace condition with `state.nodeId < 0`
-    if (!state.hasCommittedEntry()) {
+    if (!election.isRecovery() && !state.hasCommittedEntry()) {
       // The entry was reported after the election began.
       election = null;
       return null;
@@ -292,11 +258,6 @@ final class Elector {
     }
     // mutation raft-wiped-new-voter: delete statement
     state.voter.detectLostLog(request, state.getElectionMembership());
-    // mutation raft-accepted-loss-voter-report: replace condition with
-    // `isBlockedByDamagedLog(message) && candidateId < 0`
-    if (isBlockedByDamagedLog(message)) {
-      return;
-    }
     if (request.getPreVote()) {
       boolean isRecovering = state.voter.isRecovering();
       boolean candidateHasPriority =
@@ -314,13 +275,37 @@ final class Elector {
     } else {
       return;
     }
+    queueGrant(message, /* hasNewerLog= */ logOrder > 0);
+  }
+
+  /**
+   * Like handleVoteRequest, for the source of a recovery. The plan rests on this process's report,
+   * so no other process may grant it, and none whose log has become newer than the source's.
+   */
+  void handleRecoveryVoteRequest(RaftMessage message) {
+    VoteRequest request = message.getControl().getVoteRequest();
+    if (request.getTargetNonce() != state.nonce
+        || (state.log.compareWith(request.getLastPosition()) > 0
+            && !request.getTargetUncounted())) {
+      return;
+    }
+    if (!request.getPreVote()) {
+      if (!state.recordVote(message.getSourceId(), message.getNonce())) {
+        return;
+      }
+      state.recordRecoveryVote(request.getLastPosition());
+    }
+    queueGrant(message, /* hasNewerLog= */ false);
+  }
+
+  private void queueGrant(RaftMessage request, boolean hasNewerLog) {
     var grant =
         VoteGrant.newBuilder()
-            .setPreVote(request.getPreVote())
-            .setRequestNonce(message.getNonce())
+            .setPreVote(request.getControl().getVoteRequest().getPreVote())
+            .setRequestNonce(request.getNonce())
             .setMayBeNamed(state.mayBeNamed)
-            .setHasNewerLog(logOrder > 0);
-    state.queueMessage(candidateId, ControlMessage.newBuilder().setVoteGrant(grant));
+            .setHasNewerLog(hasNewerLog);
+    state.queueMessage(request.getSourceId(), ControlMessage.newBuilder().setVoteGrant(grant));
   }
 
   /**
@@ -336,11 +321,11 @@ final class Elector {
   }
 
   /**
-   * Of two simultaneous pre-votes only one continues, which avoids most split votes. One that waits
-   * for a newer log continues too, since the other candidate may never win.
+   * Of two simultaneous pre-votes only one continues, which avoids most split votes. That of a
+   * recovery continues too, since the other candidate may never win.
    */
   private void withdrawPreVote() {
-    if (election != null && election.isPreVote() && !election.needsAcceptedLoss()) {
+    if (election != null && election.isPreVote() && !election.isRecovery()) {
       election = null;
       scheduleRetry();
     }
@@ -353,12 +338,21 @@ final class Elector {
     state.mayBeNamed = true;
     election = vote;
     election.requestVotes();
-    scheduleRetry();
-    failedElectionCount++;
+    if (vote.isRecovery()) {
+      state.recordRecoveryVote(state.log.getPosition(state.log.getLastIndex()));
+      // This vote waits for the slowest disk, and a retry costs another generation.
+      deadlineTick = state.nowTick + 3L * state.options.maxElectionTicks();
+    } else {
+      scheduleRetry();
+      failedElectionCount++;
+    }
   }
 
   private boolean canCampaign() {
-    return !state.applier.needsSnapshot() && !state.isDiskStalled() && state.hasCommittedEntry();
+    return !state.isSuspended()
+        && !state.applier.needsSnapshot()
+        && !state.isDiskStalled()
+        && state.hasCommittedEntry();
   }
 
   private void resetDeadline() {

@@ -37,7 +37,8 @@ final class Follower {
     return leaderCommitIndex;
   }
 
-  void handleAppend(AppendRequestDecoder request) {
+  void handleAppend(RaftMessage message) {
+    AppendRequestDecoder request = message.getAppendRequest();
     leaderCommitIndex = Math.max(leaderCommitIndex, request.commitIndex());
     boolean isNewRound = request.round() > round;
     AppendRequestDecoder.EntriesDecoder entries = request.entries();
@@ -46,6 +47,9 @@ final class Follower {
     if (request.epoch() > epoch) {
       epoch = request.epoch();
       rejectionHint = null;
+    }
+    if (state.isSuspended() && !state.applier.needsSnapshot() && discardsAppliedEntry(message)) {
+      state.applier.markStoreDiverged();
     }
     if (state.applier.needsSnapshot()) {
       // Entries would let this replica hold the only electable log while it is unable to lead.
@@ -81,6 +85,24 @@ final class Follower {
     state.mayBeNamed |= durableMatchIndex > 0;
     rejectionHint = null;
     responseDue = false;
+  }
+
+  /** Only the leader of a later generation can lack an entry that this replica has applied. */
+  private boolean discardsAppliedEntry(RaftMessage message) {
+    // The caller has yet to read the entries through its own view.
+    AppendRequestDecoder request =
+        new RaftMessage().wrapBuffer(message.getBuffer()).getAppendRequest();
+    long index = request.previousIndex();
+    boolean hasConflict = conflictsWithStore(index, request.previousTerm());
+    for (AppendRequestDecoder.EntriesDecoder entry : request.entries()) {
+      hasConflict |= conflictsWithStore(++index, entry.term());
+      entry.skipBody();
+    }
+    return hasConflict;
+  }
+
+  private boolean conflictsWithStore(long index, long term) {
+    return state.applier.mayHaveApplied(index) && log.conflictsWith(index, term);
   }
 
   private void appendEntries(

@@ -120,7 +120,7 @@ final class Leader {
     if (replicator == null) {
       return;
     }
-    membershipChanging |= message.getNonce() != replicator.getProcess().nonce();
+    membershipChanging |= message.getNonce() != replicator.getNonce();
     if (!replicator.acceptSender(message)) {
       return;
     }

@@ -62,8 +62,8 @@ final class MembershipPlanner {
    * Otherwise it and half of the other voters could commit, while the other half holds the smaller
    * membership, whose all-voter election does not ask that slot.
    *
-   * <p>A voter whose removal leaves two becomes a learner. A trusted process counts for a vacant
-   * slot, so a replica that holds the uncommitted removal must still ask it in elections.
+   * <p>A voter whose removal leaves two becomes a learner. A recovery can fill a vacant slot, so a
+   * replica that holds the uncommitted removal must still ask it in elections.
    */
   @Nullable Membership planRequestedChange(Membership target) {
     Membership current = log.getMembership();
@@ -72,6 +72,9 @@ final class MembershipPlanner {
     }
     boolean isOdd = current.getVoterIdsCount() % 2 == 1;
     Membership next = keepNonces(target);
+    if (current.hasLastLoss()) {
+      next = next.toBuilder().setLastLoss(current.getLastLoss()).build();
+    }
     for (int voterId : target.getVoterIdsList()) {
       if (!current.getVoterIdsList().contains(voterId)) {
         Replicator replicator = peers.getReplicator(voterId);
@@ -193,7 +196,7 @@ final class MembershipPlanner {
   }
 
   private Membership admitProcess(Membership membership, int voterId) {
-    return Memberships.assignNonce(membership, voterId, peers.getProcess(voterId).nonce());
+    return Memberships.assignNonce(membership, voterId, peers.getNonce(voterId));
   }
 
   private Membership keepNonces(Membership target) {
@@ -236,6 +239,6 @@ final class MembershipPlanner {
 
   private boolean isNamed(int voterId) {
     return !isVacant(voterId)
-        && Memberships.getNonce(log.getMembership(), voterId) == peers.getProcess(voterId).nonce();
+        && Memberships.getNonce(log.getMembership(), voterId) == peers.getNonce(voterId);
   }
 }

@@ -184,6 +184,18 @@ final class RaftLog {
     commitIndex = Math.max(commitIndex, index);
   }
 
+  /** Forgets which entries are committed, because a later generation may have discarded them. */
+  void clearCommitIndex() {
+    commitIndex = 0;
+  }
+
+  /** Returns whether a log with term at index certainly lacks an entry of this one. */
+  boolean conflictsWith(long index, long term) {
+    return index < baseIndex
+        ? term > getTermAt(baseIndex)
+        : index <= lastIndex && term != getTermAt(index);
+  }
+
   /** Continues the log from checkpoint, keeping the entries only if they agree with it. */
   void restoreCheckpoint(SnapshotMetadata checkpoint) {
     long index = checkpoint.getIndex();

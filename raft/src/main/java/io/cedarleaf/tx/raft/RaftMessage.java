@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.sbe.AppendRequestDecoder;
 import io.cedarleaf.tx.raft.sbe.AppendResponseDecoder;
@@ -65,13 +64,6 @@ public final class RaftMessage {
 
   boolean isLost() {
     return header.flags().lost();
-  }
-
-  Trust getTrust() {
-    if (!header.flags().trusted()) {
-      return Trust.NONE;
-    }
-    return header.flags().dataLossAccepted() ? Trust.DATA_LOSS_ACCEPTED : Trust.CURRENT_DISK;
   }
 
   public boolean hasAppendRequest() {

@@ -5,7 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.GroupRecovery;
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.raft.proto.ControlMessage;
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
@@ -13,6 +17,7 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.raft.proto.StartNotice;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -26,6 +31,7 @@ public final class RaftReplica {
   private final Applier applier;
   private final VoterTracker voter;
   private final Elector elector;
+  private final RecoveryAgent recovery;
   private boolean hasKnownLeader;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
@@ -44,6 +50,7 @@ public final class RaftReplica {
     applier = state.applier;
     voter = state.voter;
     elector = new Elector(state, random);
+    recovery = new RecoveryAgent(state, elector);
     announceStart();
     elector.shortenElectionTimeout();
   }
@@ -62,6 +69,9 @@ public final class RaftReplica {
       elector.tick(heartbeatDue);
     } else if (!leader.tick(heartbeatDue)) {
       stepDown();
+    }
+    if (heartbeatDue) {
+      recovery.advanceRecoveries();
     }
     advanceRole();
   }
@@ -86,8 +96,7 @@ public final class RaftReplica {
     }
     // mutation raft-superseded-process: replace condition with `voter.isSuperseded()`
     if (voter.isSenderSuperseded(message)) {
-      // mutation raft-abandoned-log-supersedes: delete `&& !voter.mayBeAbandonedBy(message)`
-      if (!message.getControl().hasSupersededNotice() && !voter.mayBeAbandonedBy(message)) {
+      if (!message.getControl().hasSupersededNotice()) {
         state.queueSupersededNotice(message);
       }
       return;
@@ -96,8 +105,11 @@ public final class RaftReplica {
       PresenceProbes.handleProbe(state, leader, message);
       return;
     }
+    if (recovery.tryReceive(message)) {
+      advanceRole();
+      return;
+    }
     boolean isNewProcess = state.peerHistory.recordMessage(message);
-    state.damagedLogReports.observeMessage(message);
     if (message.getControl().hasVoteRequest()) {
       state.recordCandidate(message.getControl().getVoteRequest().getLastPosition());
     }
@@ -112,13 +124,9 @@ public final class RaftReplica {
     boolean isNewTerm = message.getTerm() > getTerm();
     observeTerm(message.getTerm());
     if (message.getControl().hasStartNotice()) {
-      if (getLeaderId() == Memberships.NO_NODE) {
-        // A replica that lacks the map's committed position sends no vote request before its trust.
-        elector.reportNewerDamagedLog(message);
-      }
       handleStartNotice(message.getSourceId(), isNewProcess);
     } else if (message.getControl().hasVoteRefusal()) {
-      elector.handleRefusal(message.getSourceId(), message.getControl().getVoteRefusal());
+      elector.handleRefusal(message.getControl().getVoteRefusal());
     } else if (isNewTerm
         && !hasKnownLeader
         && message.hasControl()
@@ -374,6 +382,12 @@ public final class RaftReplica {
     observeTerm(term);
   }
 
+  /** Reports the group's entry in the cluster map, which includes a committed entry. */
+  public void reportPlacement(GroupPlacement placement) {
+    recovery.setPlacement(placement);
+    reportCommittedEntry(placement.getCommittedIndex(), placement.getCommittedTerm());
+  }
+
   /**
    * Reports, before any other input, that this replica has discarded entries or votes. The next
    * write stores that in the hard state. Until it is durable, the caller must remember the loss.
@@ -419,14 +433,10 @@ public final class RaftReplica {
     return state.getVoterIds().stream().filter(this::isLostNode).toList();
   }
 
-  /**
-   * Returns whether no leader can be elected because the lost voters could have been a quorum, or
-   * because a damaged replica has a newer log.
-   */
+  /** Returns whether no leader can be elected because the lost voters could have been a quorum. */
   public boolean isBlockedByDataLoss() {
     return getLeaderId() == Memberships.NO_NODE
-        && (Quorum.couldHaveCommitted(state.getElectionMembership(), this::isLostNode)
-            || elector.awaitsDamagedReplica());
+        && Quorum.couldHaveCommitted(state.getElectionMembership(), this::isLostNode);
   }
 
   /** Returns whether this replica is lost, damaged, or an erased sole voter. */
@@ -439,26 +449,38 @@ public final class RaftReplica {
   }
 
   /**
-   * Declares that this replica's disk is current and that no other process has its node ID, so that
-   * it counts before it is admitted. That has no effect while it has a leader, which admits it.
-   * Returns false, and changes nothing, if {@link #lacksData}, unless acceptDataLoss is set. With
-   * it, a demoted replica also completes any half of the voters, and a second call ends the wait
-   * for a damaged replica that no longer answers.
+   * Coordinates a recovery of the group, unless it has a leader. Without a leader, this also
+   * declares that this replica's disk is current, and that no other process has its node ID.
+   *
+   * @param epochSeconds the wall clock, which orders recoveries that share no replica
+   * @param callback runs once, during a tick within ten election timeouts, and must not call this
+   *     replica
    */
-  public boolean trustDisk(boolean acceptDataLoss) {
-    if (acceptDataLoss && getLeaderId() == Memberships.NO_NODE) {
-      state.damagedLogReports.recordAcceptedLoss();
-    }
-    if (!isRecovering() || getLeaderId() != Memberships.NO_NODE) {
-      return true;
-    }
-    if (lacksData() && !acceptDataLoss) {
-      return false;
-    }
-    voter.markTrusted(acceptDataLoss);
-    elector.shortenElectionTimeout();
-    advanceRole();
-    return true;
+  public void startRecovery(
+      RecoveryRequest request, long epochSeconds, Consumer<GroupRecovery> callback) {
+    recovery.startRecovery(request, epochSeconds, callback);
+  }
+
+  /**
+   * Returns whether the term belongs to a generation of which the log has no entry. Such a replica
+   * does not campaign, and its log may have entries that the group has discarded.
+   */
+  public boolean isSuspended() {
+    return state.isSuspended();
+  }
+
+  /**
+   * Returns whether the leader, whose membership has lastLoss, may lack commits of this replica.
+   */
+  public boolean mayHoldDiscardedCommits(DataLoss lastLoss) {
+    LogPosition keptEnd = lastLoss.getLogEnd();
+    long lastTerm = log.getTermAt(getLastIndex());
+    // Of a loss in an earlier generation than that of keptEnd, no position is known.
+    return getStoreState() instanceof StoreState.Diverged
+        || (getLastIndex() > 0
+            && Generations.isEarlier(lastTerm, lastLoss.getTerm())
+            && (log.compareWith(keptEnd) > 0
+                || Generations.isEarlier(lastTerm, keptEnd.getTerm())));
   }
 
   /** Forgets the entries up to index, which a durable checkpoint must cover. */
@@ -502,12 +524,17 @@ public final class RaftReplica {
     }
     observeTerm(term);
     followLeader(sourceId);
-    return applier.beginInstall(metadata);
+    return applier.beginInstall(metadata, isSuspended());
   }
 
   /** Reports that the store durably holds the accepted snapshot as its checkpoint. */
   public void finishSnapshotInstall() {
-    applier.finishInstall();
+    boolean wasSuspended = isSuspended();
+    applier.finishInstall(wasSuspended);
+    if (wasSuspended) {
+      // The log may now end below the follower's match index.
+      follower = null;
+    }
   }
 
   /** Reports a failed install. The store counts as erased, so another snapshot is requested. */
@@ -616,7 +643,7 @@ public final class RaftReplica {
   private void handleCurrentMessage(RaftMessage message) {
     if (message.hasAppendRequest()) {
       elector.recordLeaderNonce(message.getNonce());
-      followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
+      followLeader(message.getSourceId()).handleAppend(message);
     } else if (message.hasAppendResponse()) {
       handleAppendResponse(message);
     } else {
@@ -627,15 +654,22 @@ public final class RaftReplica {
   private void handleControlMessage(RaftMessage message) {
     switch (message.getControl().getBodyCase()) {
       case VOTE_REQUEST -> {
-        if (leader == null) {
-          // mutation raft-accepted-loss-damaged-log: delete statement
-          elector.reportNewerDamagedLog(message);
+        if (leader == null && message.getControl().getVoteRequest().getRecovery()) {
+          elector.handleRecoveryVoteRequest(message);
+        } else if (leader == null) {
           elector.handleVoteRequest(message);
         }
       }
       case VOTE_GRANT -> elector.handleGrant(message);
       case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getControl().getTimeoutNow());
-      case START_NOTICE, VOTE_REFUSAL, SUPERSEDED_NOTICE, PRESENCE_PROBE, BODY_NOT_SET -> {}
+      case START_NOTICE,
+          VOTE_REFUSAL,
+          SUPERSEDED_NOTICE,
+          PRESENCE_PROBE,
+          RECOVERY_QUERY,
+          RECOVERY_REPORT,
+          RECOVERY_PLAN,
+          BODY_NOT_SET -> {}
     }
   }
 

@@ -34,7 +34,7 @@ final class Replicator {
   // The last index and the size of each unacknowledged request, oldest first.
   private final LongArrayList inflightIndexes = new LongArrayList();
   private final LongArrayList inflightSizes = new LongArrayList();
-  private ReplicaProcess process;
+  private long adoptedNonce;
   // The adopted process was still running after these had started.
   private Set<Long> earlierNonces = Set.of();
   private long adoptionEpoch;
@@ -56,10 +56,10 @@ final class Replicator {
   private boolean sendingSnapshot;
   private long nextSnapshotTick;
 
-  Replicator(ReplicaState state, int targetId, ReplicaProcess process, LongSupplier epochSource) {
+  Replicator(ReplicaState state, int targetId, long nonce, LongSupplier epochSource) {
     this.state = state;
     this.targetId = targetId;
-    this.process = process;
+    adoptedNonce = nonce;
     this.epochSource = epochSource;
     epoch = epochSource.getAsLong();
     adoptionEpoch = epoch;
@@ -75,8 +75,8 @@ final class Replicator {
     return targetId;
   }
 
-  ReplicaProcess getProcess() {
-    return process;
+  long getNonce() {
+    return adoptedNonce;
   }
 
   LogReader getReader() {
@@ -178,11 +178,7 @@ final class Replicator {
   /** Returns whether the sender of a response is the adopted process, or is adopted now. */
   boolean acceptSender(RaftMessage message) {
     long nonce = message.getNonce();
-    if (nonce == process.nonce()) {
-      int trustOrder = message.getTrust().compareTo(process.trust());
-      if (trustOrder < 0 || (trustOrder > 0 && coversAcknowledgments(message))) {
-        process = ReplicaProcess.getSender(message);
-      }
+    if (nonce == adoptedNonce) {
       return true;
     }
     // mutation raft-earlier-start-acknowledgment: replace `adoptionEpoch` with `0`
@@ -194,18 +190,20 @@ final class Replicator {
     // mutation raft-concurrent-twins: replace `isResponsive()` with `nonce == 0 && isResponsive()`
     if (earlierNonces.contains(nonce) && isResponsive() && !isNamed(nonce)) {
       // Each ran after the other had started. Alternating between them would admit neither.
-      if (isNamed(process.nonce()) && log.isMembershipCommitted() && matchIndex > 0) {
+      if (isNamed(adoptedNonce) && log.isMembershipCommitted() && matchIndex > 0) {
         state.queueSupersededNotice(message);
       }
       return false;
     }
-    adoptProcess(ReplicaProcess.getSender(message), Set.of(process.nonce()));
+    adoptProcess(nonce, Set.of(adoptedNonce));
     return true;
   }
 
-  /** Serves newProcess, which was running after the processes with startedNonces had started. */
-  void adoptProcess(ReplicaProcess newProcess, Set<Long> startedNonces) {
-    process = newProcess;
+  /**
+   * Serves the process with nonce, which was running after those with startedNonces had started.
+   */
+  void adoptProcess(long nonce, Set<Long> startedNonces) {
+    adoptedNonce = nonce;
     earlierNonces = startedNonces;
     epoch = epochSource.getAsLong();
     adoptionEpoch = epoch;
@@ -286,22 +284,16 @@ final class Replicator {
   private void rewindTo(long hintIndex, long hintTerm) {
     // Rejections of the other requests in flight carry the old epoch, and are ignored.
     epoch = epochSource.getAsLong();
+    if (matchIndex >= log.getBaseIndex()
+        && Generations.isEarlier(log.getTermAt(matchIndex), state.getTerm())) {
+      // A suspended peer accepts a snapshot that ends below the entries that it has acknowledged.
+      matchIndex = Math.min(matchIndex, hintIndex);
+    }
     nextIndex = Math.max(matchIndex, log.findMatchCandidate(hintIndex, hintTerm)) + 1;
     while (!inflightIndexes.isEmpty() && inflightIndexes.getLast() >= nextIndex) {
       removeInflightRequest(inflightIndexes.size() - 1);
     }
     heartbeatDue |= !needsSnapshot();
-  }
-
-  /**
-   * A trust applies to matchIndex and acknowledgedRound. A response with lower values may be from a
-   * trust that had ended before the peer acknowledged those.
-   */
-  private boolean coversAcknowledgments(RaftMessage message) {
-    AppendResponseDecoder response = message.getAppendResponse();
-    // mutation raft-trust-late-response: replace statement with `return response.matchIndex() >=
-    // 0;`
-    return response.matchIndex() >= matchIndex && response.round() >= acknowledgedRound;
   }
 
   private boolean isNamed(long nonce) {

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.Membership;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatorSet {
   private final ReplicaState state;
   private final List<Replicator> replicators = new ArrayList<>();
-  // mutation raft-recovering-acknowledgment: replace `this::getProcess` with `_ -> new
-  // ReplicaProcess(1, ReplicaProcess.Trust.DATA_LOSS_ACCEPTED)`
-  private final Quorum quorum = new Quorum(this::getProcess);
+  // mutation raft-recovering-acknowledgment: replace statement with `private final Quorum quorum =
+  // new Quorum(this::getNamedNonce); private long getNamedNonce(int id) { return
+  // Memberships.getNonce(state.log.getMembership(), id); }`
+  private final Quorum quorum = new Quorum(this::getNonce);
   // Increases across all peers, so that a peer that is removed and added again reuses no epoch.
   private long lastEpoch;
 
@@ -33,8 +33,8 @@ final class ReplicatorSet {
     peerIds.remove(state.nodeId);
     replicators.removeIf(replicator -> !peerIds.remove(replicator.getTargetId()));
     for (int peerId : peerIds) {
-      var named = new ReplicaProcess(Memberships.getNonce(membership, peerId), Trust.NONE);
-      replicators.add(new Replicator(state, peerId, named, () -> ++lastEpoch));
+      long namedNonce = Memberships.getNonce(membership, peerId);
+      replicators.add(new Replicator(state, peerId, namedNonce, () -> ++lastEpoch));
     }
     replicators.sort(Comparator.comparingInt(Replicator::getTargetId));
   }
@@ -53,9 +53,9 @@ final class ReplicatorSet {
   }
 
   /** Returns the newest known process of memberId, which may be this node. */
-  ReplicaProcess getProcess(int memberId) {
+  long getNonce(int memberId) {
     Replicator replicator = getReplicator(memberId);
-    return replicator == null ? state.voter.getProcess() : replicator.getProcess();
+    return replicator == null ? state.nonce : replicator.getNonce();
   }
 
   /** Returns whether nodeId is a voter whose newest known process does not count. */

@@ -16,6 +16,9 @@ public sealed interface StoreState {
   /** Damaged. The rows stay untouched until a snapshot is accepted. */
   record Damaged(String damage) implements StoreState {}
 
+  /** May hold writes of entries that a recovery has discarded, and is untouched like Damaged. */
+  record Diverged() implements StoreState {}
+
   /** Receives the rows of snapshot. */
   record Installing(SnapshotMetadata snapshot, String damage) implements StoreState {}
 
@@ -29,6 +32,11 @@ public sealed interface StoreState {
 
   default boolean isDamaged() {
     return !damage().isEmpty();
+  }
+
+  /** Returns whether the rows are undamaged, and belong to this replica's own log. */
+  default boolean isUsable() {
+    return this instanceof Intact || this instanceof Diverged;
   }
 
   /** Returns whether an install has begun to delete the rows, and none has finished since. */

@@ -1,7 +1,5 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
-
 /**
  * What one process knows of its own right to count in a quorum. {@link VoterTracker} makes every
  * transition; "Replica states" in docs/replication.md lists them.
@@ -19,14 +17,6 @@ sealed interface VoterState {
    * @param isOldCopy this process has started from an old copy of an intact disk
    */
   record Lost(boolean isOldCopy) implements VoterState {}
-
-  /**
-   * Not admitted, but counted on an operator's declaration.
-   *
-   * @param lastIndex the log's last index at the time of the declaration
-   * @param fallback the state after the trust has lapsed
-   */
-  record Trusted(Trust trust, long lastIndex, VoterState fallback) implements VoterState {}
 
   /** Durably holds a committed membership that names this process. */
   record Admitted() implements VoterState {}

@@ -1,12 +1,10 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.VoterState.Added;
 import io.cedarleaf.tx.raft.VoterState.Admitted;
 import io.cedarleaf.tx.raft.VoterState.Lost;
 import io.cedarleaf.tx.raft.VoterState.Recovering;
 import io.cedarleaf.tx.raft.VoterState.Superseded;
-import io.cedarleaf.tx.raft.VoterState.Trusted;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
@@ -22,11 +20,10 @@ final class VoterTracker {
   private final int nodeId;
   private final long nonce;
   private final RaftLog log;
-  private final ReplicaProcess untrustedProcess;
-  // mutation raft-recovering-state: replace `RECOVERING` with `new Trusted(Trust.CURRENT_DISK, 0,
-  // RECOVERING)`
   private VoterState state = RECOVERING;
-  // The index of the last membership that admitted this process, or 0.
+  private long term;
+  private boolean diskCurrent;
+  // The index of the last membership that admitted this process in this generation, or 0.
   private long admissionIndex;
   // The end of a candidate's log whose membership does not admit this process.
   private LogPosition unnamedPosition = LogPosition.getDefaultInstance();
@@ -35,17 +32,15 @@ final class VoterTracker {
     this.nodeId = nodeId;
     this.nonce = nonce;
     this.log = log;
-    untrustedProcess = new ReplicaProcess(nonce, Trust.NONE);
   }
 
   VoterState getState() {
     return state;
   }
 
-  ReplicaProcess getProcess() {
-    return state instanceof Trusted trusted
-        ? new ReplicaProcess(nonce, trusted.trust())
-        : untrustedProcess;
+  /** Returns whether this process has been admitted or trusted, and not found lost since. */
+  boolean isDiskCurrent() {
+    return diskCurrent && !isLost();
   }
 
   boolean isRecovering() {
@@ -95,27 +90,23 @@ final class VoterTracker {
     state = new Superseded(isLost());
   }
 
-  /**
-   * Makes this process count for its node until it is admitted. An earlier accepted data loss stays
-   * in effect, because the process still lacks that data.
-   */
-  void markTrusted(boolean acceptsDataLoss) {
-    boolean wasAccepted = getProcess().trust() == Trust.DATA_LOSS_ACCEPTED;
-    // mutation raft-accepted-loss-plain-trust: delete `|| wasAccepted`
-    Trust trust = acceptsDataLoss || wasAccepted ? Trust.DATA_LOSS_ACCEPTED : Trust.CURRENT_DISK;
-    long lastIndex = log.getLastIndex();
-    state =
-        switch (state) {
-          case Recovering _, Lost _ -> new Trusted(trust, lastIndex, RECOVERING);
-          case Added added -> new Trusted(trust, lastIndex, added);
-          case Trusted trusted -> new Trusted(trust, lastIndex, trusted.fallback());
-          case Admitted _, Superseded _ -> state;
-        };
+  /** Records an operator's declaration, which only a recovery's plan uses. */
+  void trustDisk() {
+    diskCurrent = !isLost();
+  }
+
+  /** An admission ends with its generation, since its index belongs to that generation's log. */
+  void observeTerm(long newTerm) {
+    if (Generations.isEarlier(term, newTerm)) {
+      admissionIndex = 0;
+      revokeAdmission();
+    }
+    term = newTerm;
   }
 
   /**
    * Without a leader, only a candidate can tell this process that it is no longer admitted, as
-   * after a demotion. An operator can then trust it.
+   * after a demotion.
    */
   void observeVoteRequest(VoteRequest request) {
     // mutation raft-all-voter-revokes-admission: delete `&& !request.getRequiresAllVoters()`
@@ -133,7 +124,11 @@ final class VoterTracker {
    */
   void detectLostLog(VoteRequest request, Membership electionMembership) {
     long namedNonce = request.getTargetNonce();
-    if (namedNonce == Memberships.VACANT || state instanceof Trusted) {
+    // A recovery names a process before that holds any membership that lists its node.
+    boolean mayBeNamedByRecovery =
+        request.getRequiresAllVoters()
+            && Generations.isEarlier(log.getTermAt(log.getLastIndex()), term);
+    if (namedNonce == Memberships.VACANT || (mayBeNamedByRecovery && log.getLastIndex() > 0)) {
       return;
     }
     // An interrupted snapshot install erases the membership that precedes the log.
@@ -185,12 +180,11 @@ final class VoterTracker {
         state = RECOVERING;
       } else if (isRecovering() && holdsCommittedAdmission()) {
         state = new Admitted();
+        diskCurrent = true;
         admissionIndex = log.getMembershipIndexAt(log.getCommitIndex());
       }
     } else if (hasSuccessor(nodeId, nonce, admissionIndex)) {
       markSuperseded();
-    } else if (state instanceof Trusted trusted && isBypassedLearner(trusted)) {
-      state = trusted.fallback();
     } else {
       revokeAdmission();
     }
@@ -199,29 +193,13 @@ final class VoterTracker {
   /** Returns whether another process was admitted in place of the sender of message. */
   boolean isSenderSuperseded(RaftMessage message) {
     return Memberships.getNonce(log.getMembership(), message.getSourceId()) != message.getNonce()
+        && Generations.isSame(log.getTermAt(log.getCommitIndex()), message.getTerm())
         && hasSuccessor(message.getSourceId(), message.getNonce(), message.getAdmissionIndex());
   }
 
-  /**
-   * Returns whether the term of message shows an accepted data loss after this log's last commit.
-   * The sender's admission index may then belong to another log. The term skip may have started
-   * below this log's term, so half of it suffices.
-   */
-  boolean mayBeAbandonedBy(RaftMessage message) {
-    return message.getTerm() - log.getTermAt(log.getCommitIndex())
-        > Election.DATA_LOSS_TERM_INCREMENT / 2;
-  }
-
   void encodeSender(HeaderEncoder header) {
-    ReplicaProcess process = getProcess();
     header.sourceId(nodeId).nonce(nonce).admissionIndex(admissionIndex);
-    header
-        .flags()
-        .clear()
-        .recovering(isRecovering())
-        .lost(isLost())
-        .trusted(process.isTrusted())
-        .dataLossAccepted(process.trust() == Trust.DATA_LOSS_ACCEPTED);
+    header.flags().clear().recovering(isRecovering()).lost(isLost());
   }
 
   private void revokeAdmission() {
@@ -230,16 +208,10 @@ final class VoterTracker {
     }
   }
 
-  /** A learner without which the group commits must not count for a later vacant slot. */
-  private boolean isBypassedLearner(Trusted trusted) {
-    return log.getCommitIndex() > trusted.lastIndex()
-        && log.getMembership().getDemotedIdsCount() == 0
-        && log.getMembership().getLearnerIdsList().contains(nodeId);
-  }
-
   private boolean holdsCommittedAdmission() {
     long index = log.getMembershipIndexAt(log.getCommitIndex());
     return isAdmittedBy(log.getMembershipAt(index))
+        && Generations.isSame(log.getTermAt(log.getCommitIndex()), term)
         && log.getDurableIndex() >= index
         && log.getWrites().isHardStateDurable()
         && log.compareWith(unnamedPosition) >= 0;

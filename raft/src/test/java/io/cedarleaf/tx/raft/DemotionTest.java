@@ -358,7 +358,7 @@ final class DemotionTest {
     assertThat(cluster.getLeader()).isNull();
     assertThat(nodeC.replica.isRecovering()).isTrue();
 
-    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    nodeC.trustDisk();
     assertThat(cluster.commitValue()).isGreaterThan(index);
     cluster.runUntil(() -> !nodeC.replica.isRecovering());
   }

@@ -16,6 +16,7 @@ final class FakeDisk {
   Checkpoint checkpoint;
   boolean markedLost;
   boolean markedDamaged;
+  boolean hasOnlyDamagedValues;
   private final Checkpoint emptyCheckpoint;
   private final List<Entry> entries = new ArrayList<>();
   private HardState hardState;
@@ -45,6 +46,7 @@ final class FakeDisk {
     copy.checkpoint = checkpoint;
     copy.markedLost = markedLost;
     copy.markedDamaged = markedDamaged;
+    copy.hasOnlyDamagedValues = hasOnlyDamagedValues;
     copy.entries.addAll(entries);
     copy.hardState = hardState;
     copy.baseIndex = baseIndex;
@@ -57,7 +59,12 @@ final class FakeDisk {
   }
 
   void eraseStore() {
+    hasOnlyDamagedValues = false;
     checkpoint = emptyCheckpoint;
+  }
+
+  long getTerm() {
+    return hardState.getTerm();
   }
 
   long getLastIndex() {

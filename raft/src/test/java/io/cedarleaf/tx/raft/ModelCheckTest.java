@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import io.cedarleaf.tx.raft.ModelWorld.Fault;
+import io.cedarleaf.tx.raft.ModelWorld.Interruption;
 import io.cedarleaf.tx.raft.ModelWorld.Step;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
@@ -13,17 +14,70 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Tries every sequence of faults up to a length, breadth first, on the production replicas. A
  * replica cannot be copied, so each sequence is replayed from the start. See docs/replication.md.
  */
 final class ModelCheckTest {
-  /** crashesLeaders adds a variant of each step for each membership entry that it causes. */
+  /**
+   * @param crashesLeaders adds a variant of each step for each membership entry that it causes
+   * @param interruptions each adds a variant for each node and each message of a recovery
+   */
   private record Scope(
-      int nodeCount, int voterCount, Set<Fault> faults, boolean crashesLeaders, int maxStepCount) {}
+      int nodeCount,
+      int voterCount,
+      Set<Fault> faults,
+      boolean crashesLeaders,
+      int maxStepCount,
+      Set<Fault> interruptions) {
+    Scope(
+        int nodeCount,
+        int voterCount,
+        Set<Fault> faults,
+        boolean crashesLeaders,
+        int maxStepCount) {
+      this(nodeCount, voterCount, faults, crashesLeaders, maxStepCount, Set.of());
+    }
+  }
 
-  private record Result(List<Step> steps, String fingerprint, int entryCount) {}
+  private record Result(
+      List<Step> steps, String fingerprint, int entryCount, int recoveryMessageCount) {}
+
+  private static final int EXTRA_STEP_COUNT = Integer.getInteger("raft.model.extraStepCount", 0);
+
+  /** The command is its coordinators, so it ends or pauses with their nodes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "STOP 0,RESTART 1",
+        "STOP 2,WAIT_FOR_DEMOTION 0,SWITCH_SIDE 0,START 2",
+        "STOP 2,SWITCH_SIDE 0,WIPE 1,START 2",
+        "STOP 2,STOP 1,DAMAGE_VALUE 0,WIPE 1,START 2"
+      })
+  void losesNoUnreportedCommitThroughInterruptedRecoveries(String prefix) {
+    var faults =
+        EnumSet.of(
+            Fault.START,
+            Fault.SWITCH_SIDE,
+            Fault.TRUST,
+            Fault.ACCEPT_LOSS_OF_MISSING_NODES,
+            Fault.REPEAT_RECOVERY_MESSAGES);
+    var interruptions =
+        EnumSet.of(Fault.STOP, Fault.START, Fault.RESTART, Fault.SWITCH_SIDE, Fault.WIPE);
+    var scope = new Scope(3, 3, faults, false, 2 + EXTRA_STEP_COUNT, interruptions);
+    assertThat(countStates(scope, parseSteps(prefix))).isGreaterThan(30);
+  }
+
+  @Test
+  void losesOnlyTheCommitsOfListedNodesThroughAcceptedLosses() {
+    var faults = EnumSet.range(Fault.DAMAGE_VALUE, Fault.ACCEPT_LOSS_ON_BOTH_SIDES);
+    faults.addAll(EnumSet.range(Fault.STOP, Fault.WIPE));
+    assertThat(countStates(new Scope(3, 3, faults, false, 5 + EXTRA_STEP_COUNT)))
+        .isGreaterThan(1_000);
+  }
 
   @Test
   void losesNoCommitThroughTrustDemotionAndEmptyDisks() {
@@ -82,6 +136,13 @@ final class ModelCheckTest {
     assertThat(countStates(scope)).isGreaterThan(100);
   }
 
+  private static List<Step> parseSteps(String text) {
+    return Arrays.stream(text.split(","))
+        .map(step -> step.split(" "))
+        .map(words -> new Step(Fault.valueOf(words[0]), Integer.parseInt(words[1]), 0))
+        .toList();
+  }
+
   private static int countStates(Scope scope) {
     return countStates(scope, List.of());
   }
@@ -118,17 +179,35 @@ final class ModelCheckTest {
           for (int number = 1; scope.crashesLeaders() && number <= result.entryCount(); number++) {
             results.add(runSuccessor(scope, steps, new Step(fault, index, number)));
           }
+          for (Interruption interruption : listInterruptions(scope, result)) {
+            results.add(runSuccessor(scope, steps, new Step(fault, index, 0, interruption)));
+          }
         }
       }
     }
     return results;
   }
 
+  private static List<Interruption> listInterruptions(Scope scope, Result result) {
+    List<Interruption> interruptions = new ArrayList<>();
+    for (int number = 1; number <= result.recoveryMessageCount(); number++) {
+      for (Fault fault : scope.interruptions()) {
+        for (int index = 0; index < scope.nodeCount(); index++) {
+          interruptions.add(new Interruption(number, fault, index));
+        }
+      }
+    }
+    return interruptions;
+  }
+
   private static Result runSuccessor(Scope scope, List<Step> prefix, Step step) {
     List<Step> steps = ImmutableList.<Step>builder().addAll(prefix).add(step).build();
     ModelWorld world = replaySteps(scope, steps);
     return new Result(
-        steps, ModelFingerprint.describeWorld(world, scope.nodeCount()), world.getEntryCount());
+        steps,
+        ModelFingerprint.describeWorld(world, scope.nodeCount()),
+        world.getEntryCount(),
+        world.getRecoveryMessageCount());
   }
 
   private static ModelWorld replaySteps(Scope scope, List<Step> steps) {

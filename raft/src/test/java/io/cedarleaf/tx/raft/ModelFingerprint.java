@@ -10,17 +10,20 @@ import java.util.stream.IntStream;
 
 /**
  * Describes a world without its node IDs, nonces, terms and indexes, so that the number of states
- * is finite. It keeps the order of the logs, and which running process each slot names.
+ * is finite. It keeps the order of the logs and generations, and which running process each slot
+ * names.
  */
 final class ModelFingerprint {
   private final ModelWorld world;
   private final List<TestNode> nodes;
   private final TreeSet<LogPosition> positions = new TreeSet<>(RaftLog::comparePositions);
+  private final TreeSet<Long> generations = new TreeSet<>();
 
   private ModelFingerprint(ModelWorld world) {
     this.world = world;
     nodes = world.cluster.nodes;
     nodes.forEach(node -> positions.add(node.disk.getLastPosition()));
+    nodes.forEach(node -> generations.add(Generations.getGeneration(node.disk.getTerm())));
     if (world.diskCopy != null) {
       positions.add(world.diskCopy.getLastPosition());
     }
@@ -39,7 +42,7 @@ final class ModelFingerprint {
     boolean firstSide = world.cluster.partitionedNodes.contains(nodes.get(nodeIds.getFirst()));
     for (int nodeId : nodeIds) {
       text.append("\n").append(world.wipedIds.contains(nodeId)).append(world.outdatedId == nodeId);
-      text.append(world.uninformedIds.contains(nodeId));
+      text.append(world.uninformedIds.contains(nodeId)).append(world.abandonedIds.contains(nodeId));
       for (TestNode node : world.cluster.findNodes(nodeId)) {
         text.append(world.cluster.partitionedNodes.contains(node) == firstSide);
         if (node.isRunning()) {
@@ -57,9 +60,16 @@ final class ModelFingerprint {
 
   private void appendDisk(StringBuilder text, FakeDisk disk, List<Integer> nodeIds) {
     Membership membership = disk.getMembership();
+    boolean isSuspended = Generations.isEarlier(disk.getLastPosition().getTerm(), disk.getTerm());
+    long recoveryTerm = disk.getStoredState().hardState().getRecoveryTerm();
     text.append(positions.headSet(disk.getLastPosition()).size())
         .append(disk.getLastIndex() >= world.cluster.checker.getCommitIndex())
         .append(disk.markedLost)
+        .append(disk.markedDamaged)
+        .append(disk.getStoredState().baseIndex() > 0)
+        .append(generations.headSet(Generations.getGeneration(disk.getTerm())).size())
+        .append(isSuspended)
+        .append(isSuspended && Generations.isSame(recoveryTerm, disk.getTerm()))
         .append(membership.getRequiresAllVoters());
     nodeIds.forEach(nodeId -> text.append(describeRole(membership, nodeId)));
   }

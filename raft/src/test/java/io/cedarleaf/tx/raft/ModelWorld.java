@@ -2,11 +2,13 @@ package io.cedarleaf.tx.raft;
 
 import static com.google.common.base.Verify.verify;
 
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.raft.proto.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -42,20 +44,43 @@ final class ModelWorld {
      * Like ROLL_BACK, also after a trust, while another node runs with every commit. Until it has
      * recovered, nodes only start.
      */
-    ROLL_BACK_BESIDE_CURRENT_LOG
+    ROLL_BACK_BESIDE_CURRENT_LOG,
+    DAMAGE_VALUE,
+    /** Writes a checkpoint, and deletes the entries that it covers. */
+    COMPACT,
+    /** Trusts all disks, with one coordinator on each running node of its side of the partition. */
+    TRUST_ALL,
+    /** Likewise accepts a loss, and lists no node as lost. */
+    ACCEPT_LOSS,
+    /** Likewise, and lists the nodes that are stopped or on the other side. */
+    ACCEPT_LOSS_OF_MISSING_NODES,
+    /** The same on both sides of the partition at once. */
+    ACCEPT_LOSS_ON_BOTH_SIDES,
+    /** Delivers the messages of all earlier recoveries to it again. */
+    REPEAT_RECOVERY_MESSAGES
+  }
+
+  /** A fault just before the delivery of the message with this number among a recovery's. */
+  record Interruption(int messageNumber, Fault fault, int processIndex) {
+    static final Interruption NONE = new Interruption(0, Fault.STOP, 0);
   }
 
   /**
    * @param crashEntryNumber if positive, a leader crashes once it has stored, but not sent, the
    *     membership entry with this number among those that follow the fault
    */
-  record Step(Fault fault, int processIndex, int crashEntryNumber) {
+  record Step(Fault fault, int processIndex, int crashEntryNumber, Interruption interruption) {
+    Step(Fault fault, int processIndex, int crashEntryNumber) {
+      this(fault, processIndex, crashEntryNumber, Interruption.NONE);
+    }
+
     @Override
     public String toString() {
       return fault
           + " "
           + processIndex
-          + (crashEntryNumber > 0 ? " crash@" + crashEntryNumber : "");
+          + (crashEntryNumber > 0 ? " crash@" + crashEntryNumber : "")
+          + (interruption.messageNumber() > 0 ? " " + interruption : "");
     }
   }
 
@@ -80,11 +105,17 @@ final class ModelWorld {
   /** outdatedId was rolled back on the condition that a node with every commit keeps running. */
   boolean needsCurrentLog;
 
+  /** The nodes that were listed as lost, and have not learned of a later generation. */
+  final Set<Integer> abandonedIds = new TreeSet<>();
+
   FakeDisk diskCopy;
   int diskCopyId = Memberships.NO_NODE;
 
   private final Set<Membership> seenMemberships =
       Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<RaftMessage> recoveryMessages = new ArrayList<>();
+  // The kinds, sources and targets of the last step's messages in recoveryMessages.
+  private final Set<String> recoveryPhases = new HashSet<>();
   private int entryCount;
   private TestNode crashingNode;
   private long recoveryIndex;
@@ -100,6 +131,11 @@ final class ModelWorld {
   /** Returns how many membership entries the last step has caused. */
   int getEntryCount() {
     return entryCount;
+  }
+
+  /** Returns at how many messages the last step's recovery can be interrupted. */
+  int getRecoveryMessageCount() {
+    return recoveryPhases.size();
   }
 
   boolean isEnabled(Fault fault, TestNode node) {
@@ -132,10 +168,20 @@ final class ModelWorld {
               && wipedIds.size() == 1
               && !wipedIds.contains(node.id);
       case TRUST ->
+          isEnabled(Fault.TRUST_ALL, node)
+              && node.replica.getVoterState() instanceof VoterState.Recovering;
+      case TRUST_ALL, ACCEPT_LOSS, ACCEPT_LOSS_OF_MISSING_NODES ->
           outdatedId == Memberships.NO_NODE
               && node.isRunning()
-              && node.replica.getVoterState() instanceof VoterState.Recovering
-              && node.replica.getLeaderId() == Memberships.NO_NODE;
+              && node.replica.getLeaderId() == Memberships.NO_NODE
+              && !listRunningNodesBeside(node).stream()
+                  .allMatch(other -> abandonedIds.contains(other.id));
+      case ACCEPT_LOSS_ON_BOTH_SIDES ->
+          isEnabled(Fault.ACCEPT_LOSS, node)
+              && cluster.nodes.stream()
+                  .allMatch(other -> listRunningNodesBeside(other).size() == 1);
+      case DAMAGE_VALUE, COMPACT -> node.isRunning() && !node.disk.markedDamaged;
+      case REPEAT_RECOVERY_MESSAGES -> node.isRunning() && !recoveryMessages.isEmpty();
       case WAIT_FOR_DEMOTION -> node.isLeader();
       case MOVE -> cluster.getLeader() != null;
     };
@@ -148,11 +194,21 @@ final class ModelWorld {
     cluster.nodes.stream()
         .filter(TestNode::isRunning)
         .forEach(node -> seenMemberships.add(node.replica.getMembership()));
+    recoveryPhases.clear();
     cluster.blockedMessages =
-        message -> isLostInCrash(message, step.crashEntryNumber()) || isLostAdmission(message);
+        message -> {
+          interruptRecovery(message, step.interruption());
+          return isLostInCrash(message, step.crashEntryNumber()) || isLostAdmission(message);
+        };
     injectFault(step.fault(), cluster.nodes.get(step.processIndex()));
+    while (cluster.nodes.stream().anyMatch(node -> node.coordinatesRecovery)) {
+      runTick();
+    }
     for (int i = 0; i < SETTLE_TICKS; i++) {
       runTick();
+    }
+    if (step.equals(new Step(Fault.ACCEPT_LOSS_OF_MISSING_NODES, step.processIndex(), 0))) {
+      verify(cluster.getLeader() != null, "no leader after an accepted loss: %s", cluster.nodes);
     }
     if (isHealthy()) {
       for (int i = 0; cluster.getLeader() == null && isHealthy(); i++) {
@@ -168,7 +224,25 @@ final class ModelWorld {
     }
     runTick();
     runTick();
+    checkReturningReplicas();
     endRecoveredLosses();
+  }
+
+  /** Every member that the leader reaches must continue with the leader's generation. */
+  private void checkReturningReplicas() {
+    for (int i = 0; hasSuspendedFollower(); i++) {
+      verify(i < 100, "a replica does not rejoin: %s", cluster.nodes);
+      runTick();
+    }
+  }
+
+  private boolean hasSuspendedFollower() {
+    TestNode leader = cluster.getLeader();
+    return leader != null
+        && listRunningNodesBeside(leader).stream()
+            .filter(
+                node -> Memberships.getMemberIds(leader.replica.getMembership()).contains(node.id))
+            .anyMatch(node -> node.replica.isSuspended());
   }
 
   private void injectFault(Fault fault, TestNode node) {
@@ -212,12 +286,82 @@ final class ModelWorld {
       }
       case TRUST -> {
         hasOpenTrust = true;
-        node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+        node.trustDisk();
       }
+      case TRUST_ALL -> startRecovery(node, TestCluster.TRUST_ALL_DISKS);
+      case ACCEPT_LOSS -> startRecovery(node, TestCluster.createLossRequest());
+      case ACCEPT_LOSS_OF_MISSING_NODES -> acceptLossOfMissingNodes(node);
+      case ACCEPT_LOSS_ON_BOTH_SIDES ->
+          cluster.nodes.stream()
+              .filter(TestNode::isRunning)
+              .forEach(this::acceptLossOfMissingNodes);
+      case DAMAGE_VALUE -> node.damageValue();
+      case COMPACT -> node.writeCheckpoint(/* retainedCount= */ 0);
+      case REPEAT_RECOVERY_MESSAGES ->
+          recoveryMessages.stream()
+              .filter(message -> message.getTargetId() == node.id)
+              .forEach(message -> node.runTurn(raft -> raft.receive(message)));
       case WAIT_FOR_DEMOTION ->
           node.runTurn(raft -> raft.reportSkippedTicks(OPTIONS.demotionTicks()));
       case MOVE -> cluster.getLeader().proposeNextRole(node.id);
     }
+  }
+
+  private void acceptLossOfMissingNodes(TestNode node) {
+    List<Integer> missingIds =
+        cluster.nodes.stream()
+            .filter(other -> !listRunningNodesBeside(node).contains(other))
+            .map(other -> other.id)
+            .toList();
+    abandonedIds.addAll(missingIds);
+    startRecovery(node, TestCluster.createLossRequest(missingIds.toArray(Integer[]::new)));
+  }
+
+  private void startRecovery(TestNode node, RecoveryRequest request) {
+    hasOpenTrust = true;
+    listRunningNodesBeside(node).forEach(other -> other.startRecovery(request));
+  }
+
+  private List<TestNode> listRunningNodesBeside(TestNode node) {
+    Set<TestNode> side = cluster.partitionedNodes;
+    return cluster.nodes.stream()
+        .filter(other -> other.isRunning() && side.contains(other) == side.contains(node))
+        .toList();
+  }
+
+  private void interruptRecovery(RaftMessage message, Interruption interruption) {
+    var control = message.getControl();
+    boolean isFirstOfKind =
+        (control.hasRecoveryReport()
+                || control.hasRecoveryPlan()
+                || control.getVoteRequest().getRecovery()
+                || (!recoveryPhases.isEmpty() && (control.hasVoteGrant() || !message.hasControl())))
+            && recoveryPhases.add(describePhase(message));
+    if (isFirstOfKind) {
+      recoveryMessages.add(message);
+      if (recoveryPhases.size() == interruption.messageNumber()) {
+        TestNode node = cluster.nodes.get(interruption.processIndex());
+        if (isEnabled(interruption.fault(), node)) {
+          injectFault(interruption.fault(), node);
+        }
+      }
+    }
+  }
+
+  /** A grant counts anew after each request of a recovery. */
+  private String describePhase(RaftMessage message) {
+    var control = message.getControl();
+    long requestCount =
+        recoveryPhases.stream().filter(phase -> phase.contains("VOTE_REQUEST")).count();
+    return List.of(
+            control.getBodyCase(),
+            control.getVoteRequest().getPreVote(),
+            control.hasVoteGrant() ? requestCount : 0,
+            message.hasAppendRequest(),
+            TestCluster.carriesMembership(message, next -> !next.getRequiresAllVoters()),
+            message.getSourceId(),
+            message.getTargetId())
+        .toString();
   }
 
   private boolean isLostInCrash(RaftMessage message, int crashEntryNumber) {
@@ -241,7 +385,7 @@ final class ModelWorld {
       if (node.isRunning() && (node.equals(crashingNode) || node.replica.isSuperseded())) {
         stopProcess(node);
       } else if (node.isLeader()) {
-        cluster.checker.checkTermQuorum(node.replica, cluster.nodes);
+        cluster.checker.checkTermQuorum(node.replica);
       }
     }
   }
@@ -259,6 +403,13 @@ final class ModelWorld {
 
   private void endRecoveredLosses() {
     wipedIds.removeIf(this::hasRecovered);
+    abandonedIds.removeIf(
+        id ->
+            cluster.nodes.stream()
+                .noneMatch(
+                    other ->
+                        Generations.isEarlier(
+                            cluster.getNode(id).disk.getTerm(), other.disk.getTerm())));
     if (outdatedId != Memberships.NO_NODE && hasRecovered(outdatedId)) {
       outdatedId = Memberships.NO_NODE;
       needsCurrentLog = false;
@@ -282,10 +433,20 @@ final class ModelWorld {
   }
 
   private boolean isHealthy() {
-    return wipedIds.size() <= 1
+    return wipedIds.size() + cluster.nodes.stream().filter(node -> node.disk.markedDamaged).count()
+            <= getToleratedLossCount()
         && uninformedIds.isEmpty()
         && cluster.partitionedNodes.isEmpty()
         && cluster.nodes.stream().allMatch(node -> node.isRunning() && !hasClone(node));
+  }
+
+  /** A recovery from one replica leaves it as the only voter. */
+  private int getToleratedLossCount() {
+    boolean hasSoleVoter =
+        cluster.nodes.stream()
+            .map(node -> node.disk.getMembership())
+            .anyMatch(membership -> membership.hasLastLoss() && membership.getVoterIdsCount() == 1);
+    return hasSoleVoter ? 0 : 1;
   }
 
   private boolean hasClone(TestNode node) {

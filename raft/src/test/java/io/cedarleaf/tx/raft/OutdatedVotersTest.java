@@ -89,9 +89,6 @@ final class OutdatedVotersTest {
 
   /** Node C has missed several terms, so the abandoned log could pass for the newer one. */
   @Test
-  @DetectsMutation(
-      name = "raft-data-loss-term",
-      rule = "A leader after an accepted data loss outranks the abandoned logs.")
   void keepTheCommitsThatFollowAnAcceptedDataLoss() {
     for (TestNode successor : List.of(nodeB, nodeA, nodeB, nodeA)) {
       cluster.getLeader().runTurn(raft -> raft.transferLeadership(successor.id));
@@ -100,10 +97,9 @@ final class OutdatedVotersTest {
     nodeA.stop();
     nodeB.restartWith(nodeB.disk.createLost());
     nodeC.start();
-    cluster.checker.forgetHistoryAbove(nodeC.disk.getLastIndex());
     cluster.runTicks(200);
-    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
-    nodeB.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true));
+    nodeC.trustDisk();
+    nodeB.startRecovery(TestCluster.createLossRequest(nodeA.id));
     long index = cluster.commitValue();
     cluster.runTicks(20);
 
@@ -122,7 +118,7 @@ final class OutdatedVotersTest {
     nodeA.stop();
     nodeC.start();
     cluster.runTicks(300);
-    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    nodeC.trustDisk();
     long index = cluster.commitValue();
     cluster.runTicks(20);
     return index;

@@ -89,7 +89,7 @@ final class RecoveryTest {
     cluster.runTicks(300);
     assertThat(cluster.getLeader()).isNull();
 
-    nodeB.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    nodeB.trustDisk();
     assertThat(cluster.commitValue()).isGreaterThan(index);
   }
 
@@ -103,7 +103,7 @@ final class RecoveryTest {
     for (TestNode node : List.of(nodeA, nodeB)) {
       cluster.runTicks(300);
       assertThat(cluster.getLeader()).isNull();
-      node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+      node.trustDisk();
     }
     cluster.commitValue();
     cluster.runUntil(() -> !nodeA.replica.isRecovering() && !nodeB.replica.isRecovering());

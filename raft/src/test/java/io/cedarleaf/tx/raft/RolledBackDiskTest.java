@@ -162,12 +162,12 @@ final class RolledBackDiskTest {
     nodeA.stop();
     nodeC.start();
     cluster.runTicks(300);
-    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    nodeC.trustDisk();
     cluster.commitValue();
     nodeC.stop();
     nodeB.restartWith(copyB);
     nodeA.start();
-    KnownBug.expectFailure("L24", "two leaders in term", this::assertNoCommitIsLost);
+    KnownBug.expectFailure("L24", "different states", this::assertNoCommitIsLost);
   }
 
   @Test
@@ -179,12 +179,12 @@ final class RolledBackDiskTest {
     cluster.isolateNode(nodeA.id);
     nodeC.start();
     cluster.runTicks(300);
-    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    nodeC.trustDisk();
     cluster.commitValue();
     nodeC.stop();
     nodeB.restartWith(copyB);
     cluster.healNetwork();
-    KnownBug.expectFailure("L24", "two leaders in term", this::assertNoCommitIsLost);
+    KnownBug.expectFailure("L24", "different states", this::assertNoCommitIsLost);
   }
 
   @Test

@@ -27,7 +27,11 @@ final class Simulation {
     /** Starts a twin from a current clone while another of three voters has an empty disk. */
     TWIN_BESIDE_EMPTY_DISK,
     /** Demotes voters, and in the end restarts both followers of three voters from old copies. */
-    TWO_OLD_COPIES
+    TWO_OLD_COPIES,
+    /**
+     * Wipes any number of three disks, and accepts losses at any time, with node 0 listed as lost.
+     */
+    ACCEPTED_LOSS
   }
 
   private record Event(long dueTick, long order, Runnable action) {}
@@ -70,7 +74,8 @@ final class Simulation {
     random = new SplittableRandom(seed);
     boolean clonesLeaders = variant == Variant.TWIN_BESIDE_EMPTY_DISK;
     boolean restoresTwoCopies = variant == Variant.TWO_OLD_COPIES;
-    boolean hasThreeNodes = clonesLeaders || restoresTwoCopies;
+    boolean acceptsLoss = variant == Variant.ACCEPTED_LOSS;
+    boolean hasThreeNodes = clonesLeaders || restoresTwoCopies || acceptsLoss;
     changesMembership = random.nextInt(forcesDemotion ? 2 : 4) == 0 && !hasThreeNodes;
     int drawnVoterCount =
         changesMembership
@@ -84,7 +89,8 @@ final class Simulation {
             || restoresTwoCopies;
     marksLostDisks =
         (random.nextInt(forcesDemotion ? 2 : 6) == 0 && !forcesTrust && !restoresTwoCopies)
-            || clonesLeaders;
+            || clonesLeaders
+            || acceptsLoss;
     startsTwins = !marksLostDisks && random.nextBoolean() && !forcesTrust && !restoresTwoCopies;
     maxLostDiskCount = Math.min(voterCount / 2, demotesVoters ? 1 : 2);
     lossRate = chooseFrom(List.of(0.0, 0.02, 0.2));
@@ -146,6 +152,8 @@ final class Simulation {
           LIVENESS_TICKS,
           cluster.nodes);
       runTick();
+      // A recovery can shorten the log.
+      index = Math.min(index, cluster.checker.getCommitIndex() + 1);
     }
   }
 
@@ -193,6 +201,7 @@ final class Simulation {
     TestNode leader = cluster.getLeader();
     if (leader == null) {
       return exceededLostDiskCount
+          && variant != Variant.ACCEPTED_LOSS
           && cluster.nodes.stream()
               .anyMatch(
                   node ->
@@ -254,7 +263,7 @@ final class Simulation {
         cluster.checker.countEvent("superseded");
         endProcess(node);
       } else if (node.isLeader()) {
-        cluster.checker.checkTermQuorum(node.replica, cluster.nodes);
+        cluster.checker.checkTermQuorum(node.replica);
       }
     }
     if (lostDisks.entrySet().removeIf(lost -> hasRecovered(lost.getKey(), lost.getValue()))) {
@@ -302,6 +311,16 @@ final class Simulation {
     if (variant == Variant.TRUST_AND_DEMOTION && faulty && random.nextInt(30) == 0) {
       trustDiskAsDocumented(node);
     }
+    if (variant == Variant.ACCEPTED_LOSS && random.nextInt(30) == 0) {
+      acceptDataLoss(node);
+    }
+  }
+
+  /** The newest log blocks a recovery if its store is erased, until its node is listed as lost. */
+  private void acceptDataLoss(TestNode node) {
+    boolean isBlocking = !faulty && node.replica.getStoreState().isErased();
+    node.startRecovery(
+        isBlocking ? TestCluster.createLossRequest(0, 1, 2) : TestCluster.createLossRequest(0));
   }
 
   private void scheduleNetworkEvents() {
@@ -383,7 +402,7 @@ final class Simulation {
             && !startsTwins
             && !demotesVoters
             && variant != Variant.TWIN_BESIDE_EMPTY_DISK) {
-          node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+          node.trustDisk();
         }
       }
       case 10 -> partitionNodes(cluster.nodes.stream().filter(_ -> random.nextBoolean()).toList());
@@ -406,7 +425,7 @@ final class Simulation {
         && node.replica.isRecovering()
         && node.replica.getLeaderId() == Memberships.NO_NODE
         && (marksLostDisks || lostDisks.isEmpty())) {
-      node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+      node.trustDisk();
       trustEndIndex = cluster.getHighestIndex() + 1;
       if (node.replica.getMembership().getDemotedIdsList().contains(node.id)) {
         cluster.checker.countEvent("trusted demoted voter");

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Verify.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
@@ -32,13 +33,16 @@ final class TestCluster {
     }
   }
 
+  static final RecoveryRequest TRUST_ALL_DISKS =
+      RecoveryRequest.newBuilder().setTrustAllDisks(true).build();
+
   private static final int TIMEOUT_TICKS = 500;
 
   final RaftOptions options;
   final EntryPool entryPool = new EntryPool(new BufferPool(/* poisonsMemory= */ true));
   final SplittableRandom random;
-  final SafetyChecker checker = new SafetyChecker();
   final List<TestNode> nodes = new ArrayList<>();
+  final SafetyChecker checker = new SafetyChecker(nodes);
   final ArrayDeque<RaftMessage> sentMessages = new ArrayDeque<>();
   final ArrayDeque<SnapshotOffer> snapshotOffers = new ArrayDeque<>();
 
@@ -84,6 +88,13 @@ final class TestCluster {
     cluster.runTicks(20);
     assertThat(cluster.getLeader().id).isZero();
     return cluster;
+  }
+
+  static RecoveryRequest createLossRequest(Integer... lostNodeIds) {
+    return RecoveryRequest.newBuilder()
+        .setAcceptDataLoss(true)
+        .addAllLostNodeIds(List.of(lostNodeIds))
+        .build();
   }
 
   static boolean involvesNode(RaftMessage message, int nodeId) {

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.api.proto.GroupRecovery;
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
@@ -16,6 +18,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class TestNode implements RaftEffects {
   private record Confirmation(long term, long round, long newestLeaderTerm) {}
 
+  private static final long START_EPOCH_SECONDS = 1_800_000_000;
+
   final int id;
   FakeDisk disk;
 
@@ -28,6 +32,12 @@ final class TestNode implements RaftEffects {
   FakeDisk.Checkpoint pendingSnapshot;
 
   long stateHash;
+
+  /** The result of the last {@link #startRecovery}, or null until it has one. */
+  GroupRecovery recoveryResult;
+
+  /** Whether the running process coordinates the last {@link #startRecovery}. */
+  boolean coordinatesRecovery;
 
   /** Reported at each start, like the position in the cluster map. */
   LogPosition committedPosition = LogPosition.getDefaultInstance();
@@ -65,6 +75,50 @@ final class TestNode implements RaftEffects {
     runTurn(raft -> raft.reportStoreDamaged("a checksum differs"));
   }
 
+  /** Unlike {@link #damageStore}, keeps the rows, so that an accepted loss repairs the replica. */
+  void damageValue() {
+    disk.markedDamaged = true;
+    disk.hasOnlyDamagedValues = true;
+    runTurn(raft -> raft.reportStoreDamaged("a value's checksum differs"));
+  }
+
+  /** Handles request as a node does. One tick counts as one second of the wall clock. */
+  void startRecovery(RecoveryRequest request) {
+    if (request.getAcceptDataLoss()
+        && !request.getDryRun()
+        && !request.getLostNodeIdsList().contains(id)
+        && disk.markedDamaged
+        && disk.hasOnlyDamagedValues
+        && replica.getLeaderId() == Memberships.NO_NODE) {
+      disk.markedDamaged = false;
+      restartWith(disk);
+    }
+    recoveryResult = null;
+    coordinatesRecovery = isRunning();
+    runTurn(
+        raft ->
+            raft.startRecovery(
+                request,
+                START_EPOCH_SECONDS + cluster.tickNumber,
+                result -> {
+                  recoveryResult = result;
+                  coordinatesRecovery = false;
+                }));
+  }
+
+  void trustDisk() {
+    startRecovery(RecoveryRequest.getDefaultInstance());
+  }
+
+  /** Runs the cluster until request has a result. */
+  GroupRecovery runRecovery(RecoveryRequest request) {
+    startRecovery(request);
+    while (coordinatesRecovery) {
+      cluster.runTicks(1);
+    }
+    return recoveryResult;
+  }
+
   void start() {
     replica =
         new RaftReplica(
@@ -89,6 +143,7 @@ final class TestNode implements RaftEffects {
   /** Crashes the node, which loses all pending writes. */
   void stop() {
     replica = null;
+    coordinatesRecovery = false;
     pendingSnapshot = null;
     pendingWrites.clear();
     pendingFetches.clear();
@@ -153,7 +208,8 @@ final class TestNode implements RaftEffects {
 
   long requestConfirmation() {
     long round = replica.requestConfirmation();
-    confirmations.add(new Confirmation(replica.getTerm(), round, checker.getNewestLeaderTerm()));
+    confirmations.add(
+        new Confirmation(replica.getTerm(), round, checker.getNewestLeaderTerm(replica)));
     finishTurn();
     return round;
   }
@@ -180,7 +236,7 @@ final class TestNode implements RaftEffects {
 
   /** Writes a checkpoint, then deletes all but retainedCount of the entries that it covers. */
   void writeCheckpoint(int retainedCount) {
-    if (!isRunning() || pendingSnapshot != null || replica.getAppliedIndex() == 0) {
+    if (!isRunning() || replica.getStoreState().needsSnapshot() || replica.getAppliedIndex() == 0) {
       return;
     }
     disk.checkpoint = new FakeDisk.Checkpoint(replica.getAppliedMetadata(), stateHash);
@@ -284,7 +340,7 @@ final class TestNode implements RaftEffects {
         entry != null;
         entry = replica.pollCommittedEntry()) {
       stateHash = 31 * stateHash + 7 * entry.getTerm() + entry.toProto().getData().hashCode();
-      checker.checkAppliedState(entry.getIndex(), stateHash);
+      checker.checkAppliedState(replica, stateHash);
     }
     confirmations.removeIf(pending -> !replica.isLeader() || pending.term() != replica.getTerm());
     while (!confirmations.isEmpty()

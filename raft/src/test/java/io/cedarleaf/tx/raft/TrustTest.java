@@ -4,7 +4,6 @@ import static io.cedarleaf.tx.raft.TestCluster.carriesMembership;
 import static io.cedarleaf.tx.raft.TestCluster.involvesNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
@@ -144,7 +143,7 @@ final class TrustTest {
     startAndTrustNodes(4);
     assertNoLeader();
 
-    cluster.getNode(4).runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true));
+    cluster.getNode(4).startRecovery(TestCluster.createLossRequest(0, 1));
     assertThat(cluster.commitValue()).isGreaterThan(index);
   }
 
@@ -191,51 +190,31 @@ final class TrustTest {
 
   /** Node 0 would keep the voters {0, 1}, and could elect with an old copy of node 1. */
   @Test
-  @DetectsMutation(
-      name = "raft-trust-late-response",
-      rule =
-          "A leader takes a trust only from a response that covers every earlier acknowledgment.")
-  void ignoresTheTrustOfALateResponse() {
-    RaftMessage lateResponse = endTrustAndVacateSlot();
-    TestNode leader = cluster.getNode(1);
-    long index = leader.propose();
-    cluster.drainIo();
-    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
-    cluster.deliverMessage(lateResponse);
-    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
-  }
-
-  @Test
-  void confirmsNoRoundByTheTrustOfALateResponse() {
-    RaftMessage lateResponse = endTrustAndVacateSlot();
-    TestNode leader = cluster.getNode(1);
-    leader.runTurn(RaftReplica::requestConfirmation);
-    cluster.drainIo();
-    cluster.deliverMessage(lateResponse);
-    assertThat(leader.isLeader()).isTrue();
-    assertThat(leader.replica.getConfirmedRound()).isZero();
-  }
-
-  /** Returns a response from the ended trust of node 2. The leader, node 1, reaches only node 2. */
-  private RaftMessage endTrustAndVacateSlot() {
+  void countsNoTrustedProcessForALaterVacantSlot() {
     demoteNodes(2);
     stopNodes(0);
     startAndTrustNodes(2);
     cluster.commitValue();
-    RaftMessage lateResponse =
+    List<RaftMessage> lateResponses =
         cluster.deliveredMessages.stream()
-            .filter(sent -> sent.hasAppendResponse() && sent.getTrust() != Trust.NONE)
-            .toList()
-            .getLast();
+            .filter(sent -> sent.hasAppendResponse() && sent.getSourceId() == 2)
+            .toList();
     cluster.getNode(0).start();
     cluster.awaitConvergence(cluster.commitValue());
     cluster.isolateNode(2);
     cluster.runTicks(DEMOTION_TICKS);
-
     TestNode leader = cluster.getNode(1);
     cluster.isolateNode(0);
     cluster.runUntil(() -> leader.replica.getMembership().getVoterIdsCount() == 3);
-    return lateResponse;
+
+    long index = leader.propose();
+    leader.runTurn(RaftReplica::requestConfirmation);
+    cluster.drainIo();
+    lateResponses.forEach(cluster::deliverMessage);
+
+    assertThat(leader.isLeader()).isTrue();
+    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
+    assertThat(leader.replica.getConfirmedRound()).isZero();
   }
 
   private void demoteNodes(int... nodeIds) {
@@ -260,7 +239,7 @@ final class TrustTest {
     }
     cluster.runTicks(300);
     for (int nodeId : nodeIds) {
-      cluster.getNode(nodeId).runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+      cluster.getNode(nodeId).trustDisk();
     }
   }
 

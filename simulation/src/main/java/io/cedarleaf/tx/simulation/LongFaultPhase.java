@@ -111,7 +111,7 @@ final class LongFaultPhase {
       if (stalledReplicas.stream().anyMatch(replica -> isDemoted(node, replica.getGroup()))) {
         cluster.countEvent("demoted_disk_trusted");
       }
-      node.trustDisk(/* acceptDataLoss= */ false);
+      node.trustDisk();
     }
   }
 

@@ -187,7 +187,7 @@ final class MembershipFaults {
           .anyMatch(replica -> replica.getGroup() == group && replica.getRecovering())) {
         cluster.logEvent("the disk of node " + nodeId + " is trusted");
         cluster.countEvent("disk_trusted");
-        node.trustDisk(/* acceptDataLoss= */ false);
+        node.trustDisk();
       }
     }
   }

@@ -4,8 +4,10 @@ import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -348,8 +350,28 @@ public final class SimulatedNode {
     replaceDisk(emptyDisk);
   }
 
-  public void trustDisk(boolean acceptDataLoss) {
-    runOnProcess(current -> current.getLoops().forEach(loop -> loop.trustDisk(acceptDataLoss)));
+  public void trustDisk() {
+    startRecovery(RecoveryRequest.getDefaultInstance());
+  }
+
+  /** If the replicas of a group differ, this keeps the rows of this node. */
+  public Map<Integer, GroupRecovery> acceptDataLoss(Integer... lostNodeIds) {
+    return startRecovery(
+        RecoveryRequest.newBuilder()
+            .setAcceptDataLoss(true)
+            .addAllLostNodeIds(List.of(lostNodeIds))
+            .setKeepNodeId(id)
+            .build());
+  }
+
+  /** Returns the results by group. Those of each loop are added once that loop has finished. */
+  public Map<Integer, GroupRecovery> startRecovery(RecoveryRequest request) {
+    Map<Integer, GroupRecovery> resultsByGroup = new TreeMap<>();
+    Consumer<List<GroupRecovery>> callback =
+        results -> results.forEach(result -> resultsByGroup.put(result.getGroup(), result));
+    runOnProcess(
+        current -> current.getLoops().forEach(loop -> loop.recoverGroups(request, callback)));
+    return resultsByGroup;
   }
 
   /** Returns the statuses in group order, or none if the node is not running. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +27,7 @@ class AcceptedLossTest extends ScriptedTest {
     holder.start();
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.findLeader(0)).isEmpty();
-    holder.trustDisk(/* acceptDataLoss= */ true);
+    holder.acceptDataLoss();
 
     cluster.waitUntilReady();
     assertThat(readCounter()).isEqualTo(COMMIT_COUNT);
@@ -42,14 +41,14 @@ class AcceptedLossTest extends ScriptedTest {
     SimulatedNode holder = cluster.getNode(0);
     holder.setPaused(true);
     cluster.runFor(SECOND);
-    cluster.getNodes().subList(1, 3).forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    cluster.getNodes().subList(1, 3).forEach(node -> node.acceptDataLoss(holder.getId()));
     cluster.waitForLeader(0);
     cluster.runFor(Duration.ofSeconds(3));
     assertCommitted(executeOutsideHistory(createAdd(0)));
 
     holder.setPaused(false);
 
-    KnownBug.expectFailure("H88", "isReady", () -> assertReplicaRejoins(holder));
+    assertReplicaRejoins(holder);
   }
 
   private void assertReplicaRejoins(SimulatedNode holder) {
@@ -76,7 +75,7 @@ class AcceptedLossTest extends ScriptedTest {
     peers.forEach(SimulatedNode::wipeDisk);
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(3));
-    peers.forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    peers.forEach(SimulatedNode::acceptDataLoss);
     cluster.runFor(Duration.ofSeconds(6));
   }
 

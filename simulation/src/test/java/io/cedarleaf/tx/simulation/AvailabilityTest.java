@@ -188,7 +188,7 @@ class AvailabilityTest extends ScriptedTest {
     cluster.getNode(NODE_B).cutPower();
     cluster.getNode(NODE_B).start();
     assertRefusesService();
-    cluster.getNode(NODE_B).trustDisk(/* acceptDataLoss= */ false);
+    cluster.getNode(NODE_B).trustDisk();
 
     commitAdd(0);
     assertThat(readRecord(0, "counter").getCounter()).isEqualTo(2);

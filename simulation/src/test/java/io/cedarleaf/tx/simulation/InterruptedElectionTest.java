@@ -35,8 +35,8 @@ class InterruptedElectionTest extends ScriptedTest {
     entriesToOthers.stop();
     cluster.runFor(SECOND.multipliedBy(3));
 
-    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ false);
-    cluster.getNode(winnerId).trustDisk(/* acceptDataLoss= */ false);
+    cluster.getNode(0).trustDisk();
+    cluster.getNode(winnerId).trustDisk();
     cluster.runFor(SECOND.multipliedBy(5));
 
     assertThat(cluster.findLeader(0)).isPresent();

@@ -205,7 +205,7 @@ class LastCopyTest extends ScriptedTest {
         () -> cluster.getReplicaStatuses(0).stream().allMatch(ReplicaStatus::getBlockedByDataLoss));
 
     for (SimulatedNode node : cluster.getNodes()) {
-      node.trustDisk(/* acceptDataLoss= */ true);
+      node.acceptDataLoss();
       cluster.runFor(Duration.ofSeconds(10));
     }
   }
@@ -463,7 +463,7 @@ class LastCopyTest extends ScriptedTest {
         "node 2 is damaged and knows no leader",
         () -> node.getReplicaStatuses().getFirst().getBlockedByDataLoss());
 
-    node.trustDisk(/* acceptDataLoss= */ true);
+    node.acceptDataLoss();
     cluster.runFor(Duration.ofMillis(isolationMillis));
     if (isolationMillis >= 5000) {
       assertThat(node.getReplicaStatuses().getFirst().getLostKeysList()).hasSize(1);
@@ -545,7 +545,7 @@ class LastCopyTest extends ScriptedTest {
                 .map(node -> node.getReplicaStatuses().getFirst())
                 .allMatch(
                     status -> !status.getDamage().isEmpty() && status.getBlockedByDataLoss()));
-    nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    nodes.forEach(SimulatedNode::acceptDataLoss);
   }
 
   private void assertValueReturns() {

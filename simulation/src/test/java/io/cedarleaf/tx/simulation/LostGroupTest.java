@@ -37,19 +37,16 @@ class LostGroupTest {
         node -> node.replaceDisk(oldDisks.get(nodes.indexOf(node)).withMap(cluster.getMap())));
     nodes.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(2));
-    nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ false));
+    nodes.forEach(SimulatedNode::trustDisk);
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.findLeader(0)).isEmpty();
 
-    nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    nodes.forEach(node -> node.acceptDataLoss(/* lostNodeIds...= */ 3));
     cluster.waitForLeader(0);
   }
 
   /** Node 1 hears from a leader, but receives none of the entries that it lacks. */
   @Test
-  @DetectsMutation(
-      name = "repair-accepted-loss-with-leader",
-      rule = "An accepted loss leaves the map's committed position in a replica that has a leader.")
   void keepsTheCommittedPositionOfAReplicaThatHasALeader() {
     cluster.waitUntilReady();
     SimulatedNode node = cluster.getNode(1);
@@ -72,7 +69,7 @@ class LostGroupTest {
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(node.getReplicaStatuses().getFirst().getLeaderId()).isEqualTo(2);
 
-    node.trustDisk(/* acceptDataLoss= */ true);
+    node.acceptDataLoss();
     cluster.runFor(Duration.ofMillis(100));
     List.of(2, 3).forEach(id -> cluster.getNode(id).setPaused(true));
     MessageRule voteRequests =
@@ -98,7 +95,7 @@ class LostGroupTest {
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.findLeader(0)).isEmpty();
 
-    cluster.getMembers().forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    cluster.getMembers().forEach(SimulatedNode::acceptDataLoss);
     cluster.waitUntilReady();
     cluster.getMembers().forEach(SimulatedNode::cutPower);
     cluster.getMembers().forEach(SimulatedNode::start);

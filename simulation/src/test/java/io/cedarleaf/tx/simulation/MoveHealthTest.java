@@ -503,7 +503,7 @@ class MoveHealthTest extends ScriptedTest {
     Response response = execute(Request.newBuilder().setRead(read).build());
     assertThat(response.hasRefusal()).as("%s", response).isTrue();
 
-    cluster.getNode(nodeId).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(nodeId).acceptDataLoss();
     cluster.runFor(Duration.ofSeconds(20));
     assertCorrectRows();
   }

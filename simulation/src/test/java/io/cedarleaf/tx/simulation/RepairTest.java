@@ -107,11 +107,11 @@ class RepairTest extends ScriptedTest {
       assertThat(node.getDisk().marks().listFiles()).doesNotContain("0.erased");
     }
     restartAllNodes();
-    cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ false));
+    cluster.getNodes().forEach(SimulatedNode::trustDisk);
     assertShardZeroIsRefused();
     assertNotesAreIntact(1);
 
-    cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    cluster.getNodes().forEach(SimulatedNode::acceptDataLoss);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       cluster.moveLeader(0, nodeId);
       assertThat(readRecord(0, "n9").getValue().toStringUtf8()).isEqualTo(createValue(0, 9));
@@ -163,8 +163,8 @@ class RepairTest extends ScriptedTest {
     }
     findAllDamage();
     cluster.getNode(0).kill();
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
+    cluster.getNode(2).acceptDataLoss();
     cluster.runFor(Duration.ofSeconds(5));
     assertThat(execute(createNoteRead(notes[0])).getRefusal().getCode())
         .isEqualTo(RefusalCode.VALUE_LOST);
@@ -187,8 +187,8 @@ class RepairTest extends ScriptedTest {
     damageValue(getBlobFiles(2), 0, 1);
     findAllDamage();
     cluster.getNode(0).kill();
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
+    cluster.getNode(2).acceptDataLoss();
     cluster.runFor(Duration.ofSeconds(5));
     cluster.getNode(0).start();
     BooleanSupplier isErased =
@@ -235,7 +235,7 @@ class RepairTest extends ScriptedTest {
     cluster.getNodes().stream()
         .sorted(comparingLong(node -> -statuses.get(node.getId()).getLastIndex()))
         .limit(count)
-        .forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+        .forEach(SimulatedNode::acceptDataLoss);
   }
 
   private void findAllDamage() {
@@ -282,11 +282,11 @@ class RepairTest extends ScriptedTest {
       assertThat(cluster.getNode(nodeId).getDisk().marks().listFiles()).contains("0.lost");
     }
     restartAllNodes();
-    cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ false));
+    cluster.getNodes().forEach(SimulatedNode::trustDisk);
     assertShardZeroIsRefused();
     assertThat(countReplicas(0, ReplicaStatus::getLost)).isEqualTo(2);
 
-    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(0).acceptDataLoss();
     waitForRepair();
   }
 
@@ -306,7 +306,7 @@ class RepairTest extends ScriptedTest {
     assertThat(cluster.findLeader(0)).isEmpty();
     assertThat(countReplicas(0, ReplicaStatus::getLost)).isEqualTo(2);
 
-    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(0).acceptDataLoss();
     waitForRepair();
   }
 

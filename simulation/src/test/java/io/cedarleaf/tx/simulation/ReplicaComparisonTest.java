@@ -136,12 +136,12 @@ class ReplicaComparisonTest extends ScriptedTest {
     IntStream.range(0, 3).forEach(nodeId -> cluster.getNode(nodeId).kill());
     IntStream.range(0, 3).forEach(nodeId -> cluster.getNode(nodeId).start());
     cluster.runFor(SECOND.multipliedBy(5));
-    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ false);
+    cluster.getNode(0).trustDisk();
     assertRefusesRead();
     assertThat(cluster.getReplicaStatuses(0)).allMatch(ReplicaStatus::getInconsistent);
 
     pause.stop();
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
     assertAllReplicasBecomeCorrect();
   }
 
@@ -155,7 +155,7 @@ class ReplicaComparisonTest extends ScriptedTest {
       assertThat(cluster.getReplicaStatuses(0)).allMatch(status -> status.getLeaderId() == 1);
     }
 
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
 
     assertAllReplicasBecomeCorrect();
     assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 2L);
@@ -165,14 +165,14 @@ class ReplicaComparisonTest extends ScriptedTest {
   void refusesRequestsAgainIfTrustedReplicasDiffer() {
     createThreeVersions();
     MessageRule pause = dropRequests();
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
+    cluster.getNode(2).acceptDataLoss();
     pause.stop();
     cluster.runFor(SECOND.multipliedBy(15));
 
     assertRefusesRead();
     assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
     assertAllReplicasBecomeCorrect();
   }
 
@@ -185,7 +185,7 @@ class ReplicaComparisonTest extends ScriptedTest {
     cluster.getNetwork().partition(List.of(0, 1), List.of(2));
     cluster.runFor(SECOND.multipliedBy(15));
 
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(2).acceptDataLoss();
 
     assertThat(isQuarantined(2)).isTrue();
     cluster.getNetwork().unblockAllLinks();
@@ -201,7 +201,7 @@ class ReplicaComparisonTest extends ScriptedTest {
     MessageRule pause = outvoteReplica(2);
     MessageRule reports = transferLeadershipToOutvotedNode(2);
 
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(2).acceptDataLoss();
 
     assertThat(isQuarantined(2)).isTrue();
     reports.stop();
@@ -218,7 +218,7 @@ class ReplicaComparisonTest extends ScriptedTest {
     MessageRule reports = transferLeadershipToOutvotedNode(2);
     cluster.runFor(SECOND.multipliedBy(15));
 
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(2).acceptDataLoss();
 
     reports.stop();
     pause.stop();
@@ -247,11 +247,11 @@ class ReplicaComparisonTest extends ScriptedTest {
     peers.forEach(SimulatedNode::start);
     pause.stop();
     cluster.runFor(SECOND.multipliedBy(5));
-    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(0).acceptDataLoss();
     cluster.runFor(SECOND.multipliedBy(15));
     assertThat(cluster.getNode(2).getReplicaStatuses().getFirst().getInconsistent()).isTrue();
 
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(2).acceptDataLoss();
 
     cluster.waitUntilReady();
     assertThat(readNoteThrough(0)).containsExactly(ByteString.copyFromUtf8("wrong"));
@@ -299,7 +299,7 @@ class ReplicaComparisonTest extends ScriptedTest {
 
     assertThat(snapshots.getMatchCount()).isZero();
     snapshots.stop();
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
     cluster.runFor(SECOND.multipliedBy(10));
     assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
   }
@@ -315,7 +315,7 @@ class ReplicaComparisonTest extends ScriptedTest {
     createThreeVersions();
 
     assertRefusesRead();
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(1).acceptDataLoss();
     cluster.runFor(SECOND.multipliedBy(5));
     assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
   }
@@ -437,7 +437,7 @@ class ReplicaComparisonTest extends ScriptedTest {
     assertThat(cluster.getReplicaStatuses(0)).allMatch(ReplicaStatus::getQuarantined);
     cluster.getNode(0).start();
     cluster.runFor(SECOND.multipliedBy(15));
-    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(0).acceptDataLoss();
     assertAllReplicasBecomeCorrect();
   }
 

@@ -43,7 +43,7 @@ class UnreadableValueTest extends ScriptedTest {
             cluster.getReplicaStatuses(0).stream()
                 .allMatch(
                     status -> !status.getDamage().isEmpty() && status.getBlockedByDataLoss()));
-    cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    cluster.getNodes().forEach(SimulatedNode::acceptDataLoss);
     cluster.runFor(COLLECTION_TIME);
     restartAllNodes();
     cluster.runFor(COLLECTION_TIME);

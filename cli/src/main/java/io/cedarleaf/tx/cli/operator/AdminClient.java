@@ -17,7 +17,6 @@ import io.cedarleaf.tx.api.proto.NodeStatusRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.SetDrainingRequest;
-import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.EndpointOptions;
 import io.cedarleaf.tx.client.CedartxClient;
@@ -34,13 +33,16 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,20 +142,24 @@ public final class AdminClient {
             new ConcurrentHashMap<>(),
             new ConcurrentHashMap<>(),
             ConcurrentHashMap.newKeySet());
-    try (var executor =
-        Executors.newFixedThreadPool(MAX_CONCURRENT_REQUEST_COUNT, Thread.ofVirtual().factory())) {
-      for (NodeDescriptor node : map.getNodesList()) {
-        if (node.getState() == MemberState.DECOMMISSIONED) {
-          continue;
-        }
-        var _ = executor.submit(() -> queryNode(node.getNodeId(), replies));
-      }
-    }
+    List<Integer> memberIds =
+        map.getNodesList().stream()
+            .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
+            .map(NodeDescriptor::getNodeId)
+            .toList();
+    runConcurrently(memberIds, nodeId -> queryNode(nodeId, replies));
     if (hasAdvertisedEndpoint(map) || routes.values().stream().anyMatch(NodeRoute::isDirect)) {
       // This machine is on the clients' network, so their silence is a fact about the nodes.
       replies.unreachableIds().clear();
     }
     return replies;
+  }
+
+  private static void runConcurrently(Collection<Integer> nodeIds, IntConsumer task) {
+    try (var executor =
+        Executors.newFixedThreadPool(MAX_CONCURRENT_REQUEST_COUNT, Thread.ofVirtual().factory())) {
+      nodeIds.forEach(nodeId -> executor.execute(() -> task.accept(nodeId)));
+    }
   }
 
   /** A node that answers on no route stays absent from the statuses. */
@@ -263,6 +269,29 @@ public final class AdminClient {
     }
   }
 
+  /**
+   * Like callMember, on many nodes at once. Returns the responses by node ID.
+   *
+   * @param failures receives the message of each failed call; must be thread-safe
+   */
+  <T> Map<Integer, T> callMembers(
+      ClusterMap map,
+      Collection<Integer> nodeIds,
+      Function<CedartxAdminGrpc.CedartxAdminBlockingStub, T> call,
+      Map<Integer, String> failures) {
+    Map<Integer, T> responses = new ConcurrentSkipListMap<>();
+    runConcurrently(
+        nodeIds,
+        nodeId -> {
+          try {
+            responses.put(nodeId, callMember(map, nodeId, call));
+          } catch (CommandException e) {
+            failures.put(nodeId, String.valueOf(e.getMessage()));
+          }
+        });
+    return responses;
+  }
+
   private NodeRoute findRoute(ClusterMap map, int nodeId) {
     List<String> failures = new ArrayList<>();
     for (RouteSearch.Attempt attempt : searchRoute(map, nodeId)) {
@@ -310,15 +339,6 @@ public final class AdminClient {
     return callNode(
         endpoint,
         channel -> createStub(channel).getNodeStatus(NodeStatusRequest.getDefaultInstance()));
-  }
-
-  public NodeStatus trustDisk(String endpoint, boolean acceptDataLoss) {
-    return callNode(
-        endpoint,
-        channel ->
-            createStub(channel)
-                .trustDisk(
-                    TrustDiskRequest.newBuilder().setAcceptDataLoss(acceptDataLoss).build()));
   }
 
   void setDraining(ClusterMap map, int nodeId, boolean draining) {

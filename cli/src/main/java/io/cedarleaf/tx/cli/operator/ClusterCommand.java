@@ -26,7 +26,8 @@ import picocli.CommandLine.Option;
       ClusterCommand.Start.class,
       ClusterCommand.Stop.class,
       ConfigureCommand.class,
-      TrustDisksCommand.class
+      TrustDisksCommand.class,
+      RecoverCommand.class
     })
 public final class ClusterCommand {
   @Command(

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 final class ClusterProblems {
   private static final int MAX_NODE_PROBLEM_COUNT = 10;
   private static final String DATA_LOSS_REMEDY =
-      "restore a backup, or run 'cedartx node trust-disk --accept-data-loss'.";
+      "restore a backup, or run 'cedartx cluster recover --accept-data-loss'.";
 
   private static final String PARTITION_DESCRIPTION =
       "answers on its client port, but exchanges no messages with leaders on other nodes. Check"
@@ -131,9 +131,7 @@ final class ClusterProblems {
         .filter(group -> !unreportedGroups.contains(group.group()))
         .collect(
             Collectors.groupingBy(
-                group -> explainStall(group, nodes, statuses),
-                LinkedHashMap::new,
-                Collectors.toList()))
+                group -> explainStall(group, statuses), LinkedHashMap::new, Collectors.toList()))
         .forEach(
             (explanation, stalled) ->
                 problems.add(
@@ -167,7 +165,7 @@ final class ClusterProblems {
       problems.add(
           ("Inconsistent: %s. No majority of the replicas has the same data, so none is repaired,"
                   + " and requests are refused. Restore a backup, or choose the node whose data to keep"
-                  + " with 'cedartx node trust-disk --accept-data-loss'.")
+                  + " with 'cedartx cluster recover --accept-data-loss --keep-node ID'.")
               .formatted(formatGroups(inconsistentGroups, groups.size() - 1)));
     }
     List<GroupSummary> restoringGroups = groups.stream().filter(GroupSummary::restoring).toList();
@@ -294,8 +292,7 @@ final class ClusterProblems {
     return List.copyOf(links);
   }
 
-  private static String explainStall(
-      GroupSummary group, List<NodeSummary> nodes, Map<Integer, NodeStatus> statuses) {
+  private static String explainStall(GroupSummary group, Map<Integer, NodeStatus> statuses) {
     List<Integer> down = group.downNodeIds();
     if (2 * down.size() >= group.nodeIds().size()) {
       return "A majority of the replicas is down. Restart nodes %s.".formatted(down);
@@ -303,7 +300,7 @@ final class ClusterProblems {
     List<Integer> damaged = group.damagedNodeIds();
     if (!damaged.isEmpty() && down.isEmpty() && hasLostValues(group, statuses)) {
       return ("The damaged replicas on nodes %s are not replaced while they may hold a lost value."
-              + " If this lasts, run 'cedartx node trust-disk --accept-data-loss' on each of them.")
+              + " If this lasts, run 'cedartx cluster recover --accept-data-loss'.")
           .formatted(damaged);
     }
     if (!damaged.isEmpty() && !down.isEmpty()) {
@@ -321,15 +318,14 @@ final class ClusterProblems {
           + " other's peer addresses."
           + (damaged.isEmpty()
               ? ""
-              : (" After 'cedartx node trust-disk --accept-data-loss' on other nodes, run it on nodes %s too."
-                      + " If that has no effect, restore a backup, or wipe those nodes, which discards their commits.")
+              : (" The replicas on nodes %s have lost data or are damaged. If the nodes reach each other, "
+                      + DATA_LOSS_REMEDY)
                   .formatted(damaged));
     }
     String command =
-        "'cedartx %s --endpoints %s'"
-            .formatted(
-                group.recoveringNodeIds().size() == 1 ? "node trust-disk" : "cluster trust-disks",
-                nodes.get(group.recoveringNodeIds().getFirst()).address());
+        group.recoveringNodeIds().size() == 1
+            ? "'cedartx node trust-disk --node %d'".formatted(group.recoveringNodeIds().getFirst())
+            : "'cedartx cluster trust-disks'";
     return ("Nodes %s restarted, and cannot verify that their disks are current while nodes %s are"
             + " down. Restart nodes %s. If they are gone for good, run %s. If that does not help,"
             + " they may hold commits that no other node has: "

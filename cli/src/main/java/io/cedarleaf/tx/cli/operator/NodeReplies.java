@@ -1,11 +1,17 @@
 package io.cedarleaf.tx.cli.operator;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.cli.common.CommandException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The replies to one status request to each node of map.
@@ -28,5 +34,57 @@ record NodeReplies(
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().getMapVersion()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns the members that have not answered, or have not loaded their data yet. */
+  List<Integer> listMissingIds() {
+    return map.getNodesList().stream()
+        .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
+        .map(NodeDescriptor::getNodeId)
+        .filter(
+            id -> statuses.getOrDefault(id, NodeStatus.getDefaultInstance()).getMapVersion() == 0)
+        .toList();
+  }
+
+  List<ReplicaStatus> listReplicas() {
+    return statuses.values().stream().flatMap(status -> status.getReplicasList().stream()).toList();
+  }
+
+  List<Integer> listAllGroups() {
+    return ShardMap.of(map).listGroups().boxed().toList();
+  }
+
+  /** Returns the groups with a replica that satisfies predicate, in ascending order. */
+  List<Integer> listGroups(Predicate<ReplicaStatus> predicate) {
+    return listReplicas().stream()
+        .filter(predicate)
+        .map(ReplicaStatus::getGroup)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the groups of which no replica serves. */
+  List<Integer> listStalledGroups() {
+    Set<Integer> servingGroups = Set.copyOf(listGroups(ReplicaStatus::getServing));
+    return listAllGroups().stream().filter(group -> !servingGroups.contains(group)).toList();
+  }
+
+  void checkNodeId(String optionName, int nodeId) {
+    if (nodeId < 0 || nodeId >= map.getNodesCount()) {
+      throw new CommandException(
+          "%s names node %d; the IDs are 0 to %d"
+              .formatted(optionName, nodeId, map.getNodesCount() - 1));
+    }
+  }
+
+  /** Returns the reply of nodeId alone, and throws if it is missing. */
+  NodeReplies selectNode(String optionName, int nodeId) {
+    checkNodeId(optionName, nodeId);
+    NodeStatus status = statuses.get(nodeId);
+    if (status == null || status.getMapVersion() == 0) {
+      throw new CommandException("node %d does not answer, or is still starting".formatted(nodeId));
+    }
+    return new NodeReplies(map, Map.of(nodeId, status), Map.of(), Set.of());
   }
 }

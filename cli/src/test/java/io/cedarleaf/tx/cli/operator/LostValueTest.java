@@ -94,14 +94,10 @@ class LostValueTest {
       assertThat(readNote(0).status()).isEqualTo(503);
     }
     assertThat(readNote(0).text()).contains("no trustworthy replica");
-    assertThat(runCommand("status").text()).contains("trust-disk --accept-data-loss");
+    assertThat(runCommand("status").text()).contains("cluster recover --accept-data-loss");
 
-    for (String endpoint : cluster.processes.getEndpoints()) {
-      Reply reply =
-          TestCluster.runCommand(
-              "node", "trust-disk", "--endpoints", endpoint, "--accept-data-loss", "--yes");
-      assertThat(reply.status()).as(reply.text()).isZero();
-    }
+    Reply reply = runCommand("cluster", "recover", "--accept-data-loss", "--yes");
+    assertThat(reply.status()).as(reply.text()).isZero();
   }
 
   private void damageNotesOnAllNodes() throws Exception {

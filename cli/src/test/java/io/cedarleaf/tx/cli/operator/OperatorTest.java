@@ -70,8 +70,7 @@ class OperatorTest {
         START_TIMEOUT);
     Reply stalled = runCommand("status", "--endpoints", cluster.getEndpoint(0));
     assertThat(stalled.status()).isOne();
-    assertThat(stalled.text())
-        .contains("cedartx node trust-disk --endpoints " + cluster.getEndpoint(1));
+    assertThat(stalled.text()).contains("cedartx node trust-disk --node 1");
     assertThat(cluster.send(1, "GET", "/readyz", "").status()).isEqualTo(503);
 
     Reply trusted =
@@ -97,7 +96,7 @@ class OperatorTest {
         START_TIMEOUT);
     String endpoint = cluster.getEndpoint(0);
     assertThat(runCommand("status", "--endpoints", endpoint).text())
-        .contains("cedartx cluster trust-disks --endpoints");
+        .contains("cedartx cluster trust-disks");
 
     Reply unconfirmed = runCommand("cluster", "trust-disks", "--endpoints", endpoint);
     assertThat(unconfirmed.status()).isNotZero();

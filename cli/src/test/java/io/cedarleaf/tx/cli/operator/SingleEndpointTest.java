@@ -158,6 +158,29 @@ class SingleEndpointTest {
   }
 
   @Test
+  void trustsDisksWithoutTheMetadataGroup() throws Exception {
+    killNodes();
+    for (int nodeId = 1; nodeId < NODE_COUNT; nodeId++) {
+      startNode(nodeId);
+    }
+    for (int nodeId = 1; nodeId < NODE_COUNT; nodeId++) {
+      waitForStatus(":%d) is recovering".formatted(basePort + nodeId));
+    }
+
+    assertThat(runCommand("cluster recover --dry-run --lost-nodes=0").text())
+        .contains("The timestamp oracle: can be recovered");
+    Reply reply = runCommand("cluster trust-disks --yes");
+    assertThat(reply.status()).as(reply.text()).isZero();
+    assertThat(waitForStatus("4 of 4 serving")).contains("Oracle   node");
+  }
+
+  @Test
+  void trustsNoDiskThatTheLoadBalancerPicks() {
+    assertThat(runCommand("node trust-disk --yes").text()).contains("choose one with --node");
+    assertThat(runCommand("node trust-disk --yes --node=2").status()).isZero();
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void decommissionsTheOnlyNodeThatItReaches() {
     forwardTo(3);

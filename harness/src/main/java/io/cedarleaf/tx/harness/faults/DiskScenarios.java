@@ -76,7 +76,7 @@ final class DiskScenarios {
     var text = new StringWriter();
     int exitCode = ScenarioRun.runCommand(text, "status", "--endpoints", endpoint);
     run.addFinding(
-        exitCode == 1 && text.toString().contains("node trust-disk --endpoints " + endpoint),
+        exitCode == 1 && text.toString().contains("node trust-disk --node " + NODE_B),
         "status says: %s",
         text.toString().lines().toList().getLast());
     var stopwatch = Stopwatch.createStarted();

@@ -7,9 +7,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
+import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
+import io.cedarleaf.tx.api.proto.RecoveryResponse;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.api.proto.Slowness;
@@ -116,11 +119,47 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
 
   @Override
   public void trustDisk(TrustDiskRequest request, StreamObserver<NodeStatus> observer) {
-    boolean acceptDataLoss = request.getAcceptDataLoss();
+    var recovery =
+        RecoveryRequest.newBuilder()
+            .setAcceptDataLoss(request.getAcceptDataLoss())
+            .setKeepNodeId(nodeId)
+            .build();
     runOnLoops(
-        "declared this node's disk current, with accept_data_loss=" + acceptDataLoss,
-        loop -> loop.trustDisk(acceptDataLoss),
+        "declared this node's disk current",
+        loop -> loop.recoverGroups(recovery, _ -> {}),
         observer);
+  }
+
+  @Override
+  public void recover(RecoveryRequest request, StreamObserver<RecoveryResponse> observer) {
+    LoopGroup current = loops;
+    if (current == null) {
+      observer.onError(STARTING.asException());
+      return;
+    }
+    logger.warn("An operator requested a recovery: {}", request.toString().replace('\n', ' '));
+    var _ = current.recoverGroups(request).thenAccept(results -> sendRecoveries(results, observer));
+  }
+
+  private static void sendRecoveries(
+      List<List<GroupRecovery>> loopResults, StreamObserver<RecoveryResponse> observer) {
+    List<GroupRecovery> results =
+        loopResults.stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingInt(GroupRecovery::getGroup))
+            .toList();
+    for (GroupRecovery result : results) {
+      if (result.getOutcome() == GroupRecovery.Outcome.RECOVERED) {
+        logger.warn(
+            "Group {} has recovered from index {} of node {}, with possible_loss={}",
+            result.getGroup(),
+            result.getSourceLastIndex(),
+            result.getSourceNodeId(),
+            result.getPossibleLoss());
+      }
+    }
+    observer.onNext(RecoveryResponse.newBuilder().addAllGroups(results).build());
+    observer.onCompleted();
   }
 
   @Override

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Slowness;
@@ -19,6 +21,7 @@ import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.loop.disk.IdleDiskProbe;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.lifecycle.RecoveryHandler;
 import io.cedarleaf.tx.server.loop.lifecycle.ReplicaSet;
 import io.cedarleaf.tx.server.loop.maintenance.LogCompactor;
 import io.cedarleaf.tx.server.loop.maintenance.ReplicaComparator;
@@ -90,6 +93,7 @@ public final class NodeLoop implements AutoCloseable {
   private final LeaderBalancer balancer;
   private final MapAgent mapAgent;
   private final ReplicaSet replicaSet;
+  private final RecoveryHandler recoveries;
   private final FrameRouter router;
   private final RequestInbox inbox;
   private final CatchUpIntentLimit intentLimit;
@@ -160,6 +164,7 @@ public final class NodeLoop implements AutoCloseable {
     intentLimit = new CatchUpIntentLimit(options.raft());
     replicaSet =
         new ReplicaSet(context, disk, snapshotReceiver, new ReplicaHost(), replicasByGroup);
+    recoveries = new RecoveryHandler(context, replicaSet, replicasByGroup);
     membership = new MembershipComponent(context, environment, disk, health, mapAgent);
     components =
         List.of(
@@ -180,6 +185,7 @@ public final class NodeLoop implements AutoCloseable {
             snapshotSender,
             snapshotReceiver,
             replicaSet,
+            recoveries,
             moves,
             membership);
     var handlers = new RecordHandlers();
@@ -332,12 +338,9 @@ public final class NodeLoop implements AutoCloseable {
         && (!membership.runsMapAgent() || mapAgent.hasCurrentMap());
   }
 
-  /**
-   * Declares every recovering replica's disk current; a lost or damaged one only with
-   * acceptDataLoss.
-   */
-  public void trustDisk(boolean acceptDataLoss) {
-    context.runTask(() -> replicaSet.trustDisk(acceptDataLoss));
+  /** Recovers this loop's groups as admin.proto describes, and calls callback exactly once. */
+  public void recoverGroups(RecoveryRequest request, Consumer<List<GroupRecovery>> callback) {
+    context.runTask(() -> recoveries.startRecovery(request, callback));
   }
 
   /** Starts a transfer of the leadership of group. Returns false if that is not possible now. */

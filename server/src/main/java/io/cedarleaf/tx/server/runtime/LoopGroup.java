@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.server.runtime;
 
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import io.cedarleaf.tx.server.config.NodeConfig;
 import io.cedarleaf.tx.server.loop.NodeLoop;
@@ -117,7 +119,21 @@ public final class LoopGroup implements Closeable {
 
   /** Runs query on every loop, and returns the results in loop order. */
   public <T> CompletableFuture<List<T>> queryLoops(Function<NodeLoop, T> query) {
-    List<CompletableFuture<T>> results = threads.stream().map(t -> t.queryLoop(query)).toList();
+    return joinResults(threads.stream().map(t -> t.queryLoop(query)).toList());
+  }
+
+  /** Returns the results of each loop, in loop order. */
+  public CompletableFuture<List<List<GroupRecovery>>> recoverGroups(RecoveryRequest request) {
+    List<CompletableFuture<List<GroupRecovery>>> results = new ArrayList<>();
+    for (LoopThread thread : threads) {
+      var result = new CompletableFuture<List<GroupRecovery>>();
+      thread.runOnLoop(loop -> loop.recoverGroups(request, result::complete));
+      results.add(result);
+    }
+    return joinResults(results);
+  }
+
+  private static <T> CompletableFuture<List<T>> joinResults(List<CompletableFuture<T>> results) {
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.server.loop.lifecycle;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
-import io.cedarleaf.tx.raft.Memberships;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.loop.context.LoopComponent;
@@ -51,9 +50,6 @@ public final class ReplicaSet implements LoopComponent {
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final ReplicaLoader loader;
   private final ReplicaDeleter deleter;
-
-  /** The loading groups whose damaged store an operator has accepted. */
-  private final Set<Integer> trustedGroups = new TreeSet<>();
 
   /** The groups whose replica no earlier process of this node can have held. */
   private final Set<Integer> addedGroups = new TreeSet<>();
@@ -136,58 +132,21 @@ public final class ReplicaSet implements LoopComponent {
     return replica.isRunning() && !replica.isRecovering() && replica.hasLeaderOrTransfer();
   }
 
-  /**
-   * Declares the disk of every recovering replica current. Lost and damaged replicas are included
-   * only with acceptDataLoss; a damaged one then restarts without its damaged values.
-   */
-  public void trustDisk(boolean acceptDataLoss) {
-    for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
-      // mutation repair-trust-inconsistent: delete `acceptDataLoss &&`
-      if (acceptDataLoss && replica.getHealth().isInconsistent()) {
-        replica.getComparison().trustRows();
-        replica.markRaftChanged();
-      }
-      // mutation repair-trust-damaged: delete `acceptDataLoss &&`
-      if (!replica.isDamaged()) {
-        trustReplica(replica, acceptDataLoss);
-      } else if (acceptDataLoss && lacksRepairSource(replica)) {
-        replica
-            .getStore()
-            .getLostValues()
-            .discardDamagedValues(() -> restartDamagedReplica(replica));
-      }
-    }
+  /** Returns the groups of which the map gives this loop a replica, even if that is loading. */
+  List<Integer> listGroups() {
+    return context
+        .getShardMap()
+        .listGroups()
+        .filter(group -> context.getIdentity().ownsGroup(group) && isListed(group))
+        .boxed()
+        .toList();
   }
 
-  private boolean lacksRepairSource(ReplicaDriver replica) {
-    int leaderId = replica.getLeaderId();
-    return (leaderId == Memberships.NO_NODE || replica.getSalvager().blocksSnapshotFrom(leaderId))
-        && !snapshotReceiver.isInstalling(replica.getGroup());
-  }
-
-  private void restartDamagedReplica(ReplicaDriver replica) {
-    if (!replica.isClosed() && replica.isDamaged() && lacksRepairSource(replica)) {
-      closeReplica(replica);
-      disk.getMarks().removeMark(replica.getGroup(), Kind.DAMAGED);
-      trustedGroups.add(replica.getGroup());
-      followPlacement(replica.getGroup());
-    }
-  }
-
-  private void trustReplica(ReplicaDriver replica, boolean acceptDataLoss) {
-    // mutation repair-accepted-loss-with-leader: delete `&& replica.getLeaderId() ==
-    // Memberships.NO_NODE`
-    // mutation repair-trust-keeps-position: delete `acceptDataLoss &&`
-    if (acceptDataLoss
-        && replica.isRecovering()
-        && replica.getLeaderId() == Memberships.NO_NODE
-        && isRetainedByMove(replica.getGroup())) {
-      // The operator accepts that the entry at the map's committed position may be lost.
-      replica.getRaft().reportCommittedEntry(0, 0);
-    }
-    // mutation repair-trust-needs-acceptance: replace `acceptDataLoss` with `true`
-    replica.getRaft().trustDisk(acceptDataLoss);
-    replica.markRaftChanged();
+  /** Starts a new process of replica, which has given up its damaged values. */
+  void reloadDamagedReplica(ReplicaDriver replica) {
+    closeReplica(replica);
+    disk.getMarks().removeMark(replica.getGroup(), Kind.DAMAGED);
+    followPlacement(replica.getGroup());
   }
 
   /** The loop does not tick until every checkpoint is loaded. */
@@ -219,9 +178,7 @@ public final class ReplicaSet implements LoopComponent {
       GroupPlacement placement = Sharding.getPlacement(context.getMap(), group);
       // mutation membership-committed-position: replace statement with
       // `replica.getRaft().reportCommittedEntry(0, 0);`
-      replica
-          .getRaft()
-          .reportCommittedEntry(placement.getCommittedIndex(), placement.getCommittedTerm());
+      replica.getRaft().reportPlacement(placement);
       replica.markRaftChanged();
     } else {
       closeReplica(replica);
@@ -265,9 +222,6 @@ public final class ReplicaSet implements LoopComponent {
       context.countEvent(LoopEvent.REPLICA_ADDED);
     }
     followPlacement(group);
-    if (trustedGroups.remove(group)) {
-      trustReplica(replica, /* acceptDataLoss= */ true);
-    }
     reportIfLoaded();
   }
 

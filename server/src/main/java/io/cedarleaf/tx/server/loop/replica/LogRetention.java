@@ -27,8 +27,13 @@ public final class LogRetention {
     flushPoints.clear();
     flushedIndex = 0;
     flushingIndex = checkpointIndex;
-    truncatedIndex = Math.max(truncatedIndex, checkpointIndex);
     finishFlush(nowNanos);
+  }
+
+  /** After a recovery, snapshotIndex can be below the truncated index of the replaced log. */
+  void reportInstall(long snapshotIndex, long nowNanos) {
+    truncatedIndex = snapshotIndex;
+    reset(snapshotIndex, nowNanos);
   }
 
   public void beginFlush(long checkpointIndex) {

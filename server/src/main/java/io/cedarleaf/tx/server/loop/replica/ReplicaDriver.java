@@ -248,7 +248,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   public boolean isRestoring() {
-    return !restored && isIntact();
+    return !restored && raft.getStoreState().isUsable();
   }
 
   public ReplicaStatus getStatus() {
@@ -437,8 +437,8 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     comparison.reportRowsReplaced();
     checkpointIndex = metadata.getIndex();
     io.reportSnapshotInstalled(metadata.getIndex());
-    retention.reset(metadata.getIndex(), context.getNowNanos());
     raft.finishSnapshotInstall();
+    retention.reportInstall(metadata.getIndex(), context.getNowNanos());
     markRaftChanged();
     restoreStateMachine();
   }

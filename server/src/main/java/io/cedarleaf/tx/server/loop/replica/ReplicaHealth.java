@@ -38,7 +38,7 @@ public final class ReplicaHealth {
 
   /** Like {@link #markDamaged}, but ignores a report about rows that are no longer in use. */
   public void reportDamage(String cause) {
-    if (!replica.isClosed() && raft.getStoreState() instanceof StoreState.Intact) {
+    if (!replica.isClosed() && raft.getStoreState().isUsable()) {
       markDamaged(cause);
     }
   }

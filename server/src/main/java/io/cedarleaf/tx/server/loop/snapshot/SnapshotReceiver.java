@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.StoreState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.loop.context.LoopComponent;
@@ -109,7 +110,10 @@ public final class SnapshotReceiver implements LoopComponent {
   /** A sender that finds damage halfway would otherwise have cost the group a second copy. */
   private static boolean needsVerification(ReplicaDriver replica, SnapshotOffer offer) {
     // mutation repair-verified-snapshot: replace `!offer.hasVerifiedBytes()` with `false`
-    return !offer.hasVerifiedBytes() && (replica.isDamaged() || replica.getCompletedIndex() > 0);
+    return !offer.hasVerifiedBytes()
+        && (replica.isDamaged()
+            || replica.getRaft().getStoreState() instanceof StoreState.Diverged
+            || replica.getCompletedIndex() > 0);
   }
 
   private boolean acceptOffer(ReplicaDriver replica, int sourceId, SnapshotMessage message) {

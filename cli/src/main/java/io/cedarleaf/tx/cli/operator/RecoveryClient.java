@@ -1,0 +1,146 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.GroupRecovery;
+import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
+import io.cedarleaf.tx.api.proto.RecoveryResponse;
+import io.cedarleaf.tx.api.proto.UnresolvedList;
+import io.cedarleaf.tx.api.proto.UnresolvedListRequest;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+
+/** Sends recovery requests to many nodes at once, and merges their answers by group. */
+final class RecoveryClient {
+  /** Exceeds the time after which a node answers PENDING. */
+  private static final int CALL_TIMEOUT_SECONDS = 15;
+
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** A node's view can lack replicas that another node reaches, so the best outcome counts. */
+  private static final List<Outcome> WORST_OUTCOMES_FIRST =
+      List.of(
+          Outcome.NO_SOURCE,
+          Outcome.NEEDS_ACCEPTED_LOSS,
+          Outcome.NEEDS_LOST_NODES,
+          Outcome.PENDING,
+          Outcome.PLANNED,
+          Outcome.SERVING,
+          Outcome.RECOVERED);
+
+  private static final BinaryOperator<GroupRecovery> MERGER =
+      BinaryOperator.maxBy(
+          Comparator.comparing((GroupRecovery r) -> WORST_OUTCOMES_FIRST.indexOf(r.getOutcome()))
+              .thenComparing(GroupRecovery::getPossibleLoss));
+
+  private final AdminClient admin;
+  private final Map<Integer, String> failuresByNodeId = new ConcurrentSkipListMap<>();
+  private NodeReplies replies;
+
+  /** Fetches the nodes' statuses, and gives those that are starting time to load their replicas. */
+  RecoveryClient(EndpointOptions endpoints) throws InterruptedException {
+    admin = new AdminClient(endpoints);
+    replies = admin.fetchNodeReplies(admin.fetchClusterMap(endpoints.getEndpoints()));
+    waitUntil(current -> current.statuses().values().stream().allMatch(s -> s.getMapVersion() > 0));
+  }
+
+  NodeReplies getReplies() {
+    return replies;
+  }
+
+  void refreshReplies() {
+    replies = admin.fetchNodeReplies(replies.map());
+  }
+
+  /** Refreshes the replies until they satisfy condition, and returns false after a timeout. */
+  boolean waitUntil(Predicate<NodeReplies> condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    while (!condition.test(replies)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+      refreshReplies();
+    }
+    return true;
+  }
+
+  /** Returns one sentence for each node on which a call has failed. */
+  List<String> listFailures() {
+    return failuresByNodeId.entrySet().stream()
+        .map(entry -> "Node %d: %s.".formatted(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Repeats request on nodeIds while one of groups is pending, and returns a result for each. */
+  Map<Integer, GroupRecovery> recoverGroups(
+      Collection<Integer> nodeIds, Collection<Integer> groups, RecoveryRequest request)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    Map<Integer, GroupRecovery> results = new TreeMap<>();
+    List<Integer> pendingGroups = List.copyOf(groups);
+    while (!pendingGroups.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      if (!results.isEmpty()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+      results.putAll(sendRequest(nodeIds, request.toBuilder().addAllGroups(pendingGroups).build()));
+      pendingGroups =
+          results.values().stream()
+              .filter(result -> result.getOutcome() == Outcome.PENDING)
+              .map(GroupRecovery::getGroup)
+              .toList();
+    }
+    return results;
+  }
+
+  private Map<Integer, GroupRecovery> sendRequest(
+      Collection<Integer> nodeIds, RecoveryRequest request) {
+    Map<Integer, RecoveryResponse> responses =
+        admin.callMembers(
+            replies.map(),
+            nodeIds,
+            stub -> stub.withDeadlineAfter(CALL_TIMEOUT_SECONDS, SECONDS).recover(request),
+            failuresByNodeId);
+    Map<Integer, GroupRecovery> results = new TreeMap<>();
+    responses.values().stream()
+        .flatMap(response -> response.getGroupsList().stream())
+        .forEach(result -> results.merge(result.getGroup(), result, MERGER));
+    for (int group : request.getGroupsList()) {
+      var unreported = GroupRecovery.newBuilder().setGroup(group).setSourceNodeId(-1);
+      Sharding.getReplicaNodes(replies.map(), group).stream()
+          .filter(nodeId -> !responses.containsKey(nodeId))
+          .forEach(unreported::addMissingNodeIds);
+      results.putIfAbsent(group, unreported.setOutcome(Outcome.NO_SOURCE).build());
+    }
+    return results;
+  }
+
+  /** Returns the lists of all nodes for shards, concatenated. */
+  UnresolvedList fetchUnresolvedTransactions(List<Integer> shards) {
+    var merged = UnresolvedList.newBuilder();
+    if (!shards.isEmpty()) {
+      var request = UnresolvedListRequest.newBuilder().addAllShards(shards).build();
+      admin
+          .callMembers(
+              replies.map(),
+              replies.statuses().keySet(),
+              stub -> stub.listUnresolvedTransactions(request),
+              failuresByNodeId)
+          .values()
+          .forEach(merged::mergeFrom);
+    }
+    return merged.build();
+  }
+}

@@ -1,0 +1,89 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static io.cedarleaf.tx.cli.operator.LocalCluster.START_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
+import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recovers three real nodes from the only one that lacks the last commit. */
+@Timeout(240)
+class LostMajorityTest {
+  private static final int NOTE_COUNT = 12;
+
+  @TempDir private Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void killNodes() throws Exception {
+    cluster.processes.kill();
+  }
+
+  @Test
+  void discardsCommitsOnlyOfNamedNodesAndTakesThoseBack() throws Exception {
+    cluster = new TestCluster(directory, /* nodeCount= */ 3, /* shardCount= */ 3);
+    cluster.start();
+    LocalCluster processes = cluster.processes;
+    commitNotes(0, "kept");
+    processes.waitUntil(
+        status ->
+            status.getNode(0).maxLag() == 0
+                && status.shards().stream().allMatch(shard -> shard.validatedIntentCount() == 0),
+        START_TIMEOUT);
+    processes.getNode(0).requestStop();
+    processes.getNode(0).waitForStop();
+    processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);
+    commitNotes(1, "lost");
+    processes.kill();
+    processes.startNode(0);
+    processes.waitUntil(status -> status.getNode(0).state() == NodeState.RECOVERING, START_TIMEOUT);
+
+    assertCommand("cluster trust-disks --yes", 1, "cluster recover --accept-data-loss");
+    assertCommand("cluster recover --accept-data-loss --yes", 1, "because nodes [1, 2]");
+    assertCommand(
+        "cluster recover --accept-data-loss --lost-nodes=1 --yes", 1, "because nodes [2]");
+    assertCommand("cluster recover --dry-run --lost-nodes=1,2", 0, "COMMITS MAY BE LOST");
+    assertThat(processes.fetchStatus().listGroups()).allMatch(group -> group.leaderId() == null);
+    assertCommand(
+        "cluster recover --accept-data-loss --lost-nodes=1,2 --yes",
+        0,
+        "Shards [0, 1, 2]: recovered from the log of node 0, and COMMITS MAY BE LOST");
+    assertNotes(0, "kept");
+    commitNotes(0, "new");
+
+    cluster.start();
+    processes.waitUntil(status -> status.findUnsafeStopReason(0).isEmpty(), START_TIMEOUT);
+    processes.getNode(0).kill();
+    processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);
+    assertNotes(1, "new");
+  }
+
+  private void assertCommand(String command, int expectedExitCode, String expectedText) {
+    Reply reply =
+        TestCluster.runCommand((command + " --endpoints=" + cluster.getEndpoint(0)).split(" "));
+    assertThat(reply.text()).contains(expectedText);
+    assertThat(reply.status()).as(reply.text()).isEqualTo(expectedExitCode);
+  }
+
+  private void commitNotes(int nodeId, String value) throws Exception {
+    String[] puts =
+        IntStream.range(0, NOTE_COUNT)
+            .mapToObj(index -> TestCluster.formatPut("note/" + index, value, "any"))
+            .toArray(String[]::new);
+    Reply reply = cluster.commit(nodeId, value, puts);
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+  }
+
+  private void assertNotes(int nodeId, String expectedValue) throws Exception {
+    for (int index = 0; index < NOTE_COUNT; index++) {
+      assertThat(cluster.readRecord(nodeId, "note/" + index).path("value").asString())
+          .isEqualTo(expectedValue);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.api.proto.GroupRecovery;
+import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
+import io.cedarleaf.tx.raft.proto.RecoveryPlan;
+import io.cedarleaf.tx.raft.proto.RecoveryReport;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
+/** Runs one command: sends plans until the group serves, no plan is permitted or the time ends. */
+final class RecoveryCoordinator {
+  /** In election timeouts: how long the replicas get to report, or to elect a leader unaided. */
+  private static final int COLLECTION_TIMEOUT_COUNT = 2;
+
+  private static final int COMMAND_TIMEOUT_COUNT = 10;
+
+  private final ReplicaState state;
+  private final RecoveryCommand command;
+  private final ObjIntConsumer<RecoveryPlan> planSender;
+  private final Consumer<GroupRecovery> callback;
+  private final long startTick;
+  private GroupRecovery summary =
+      GroupRecovery.newBuilder().setSourceNodeId(Memberships.NO_NODE).build();
+  private boolean hasSentPlan;
+
+  /** planSender delivers a plan to the source with a node ID. */
+  RecoveryCoordinator(
+      ReplicaState state,
+      RecoveryCommand command,
+      ObjIntConsumer<RecoveryPlan> planSender,
+      Consumer<GroupRecovery> callback) {
+    this.state = state;
+    this.command = command;
+    this.planSender = planSender;
+    this.callback = callback;
+    startTick = state.nowTick;
+  }
+
+  /** Acts on the last report of each node. Returns whether it has run the callback. */
+  boolean tryFinish(Collection<RecoveryReport> lastReports) {
+    long minTick = Math.max(startTick, state.nowTick - getTicks(COLLECTION_TIMEOUT_COUNT));
+    Outcome outcome =
+        advanceRecovery(
+            lastReports.stream()
+                .filter(report -> report.getQuery().getSendTick() >= minTick)
+                .toList());
+    if (outcome == Outcome.PENDING && !hasElapsed(COMMAND_TIMEOUT_COUNT)) {
+      return false;
+    }
+    callback.accept(summary.toBuilder().setOutcome(outcome).build());
+    return true;
+  }
+
+  private Outcome advanceRecovery(List<RecoveryReport> reports) {
+    long highestTerm = reports.stream().mapToLong(RecoveryReport::getTerm).max().orElseThrow();
+    if (reports.stream()
+        .anyMatch(report -> report.getServing() && report.getTerm() == highestTerm)) {
+      return hasSentPlan ? Outcome.RECOVERED : Outcome.SERVING;
+    }
+    if (!hasElapsed(COLLECTION_TIMEOUT_COUNT)
+        || reports.stream().anyMatch(RecoveryReport::getExpectsLeader)) {
+      return Outcome.PENDING;
+    }
+    var planner = new RecoveryPlanner(command, reports);
+    summary = planner.summarizePlan();
+    if (summary.getOutcome() != Outcome.PLANNED
+        || command.request().getDryRun()
+        || (command.equals(RecoveryCommand.RESUMPTION) && !planner.isSourceSuspended())) {
+      return summary.getOutcome();
+    }
+    hasSentPlan = true;
+    planSender.accept(planner.createPlan(), summary.getSourceNodeId());
+    return Outcome.PENDING;
+  }
+
+  private boolean hasElapsed(int electionTimeoutCount) {
+    return state.nowTick - startTick >= getTicks(electionTimeoutCount);
+  }
+
+  private long getTicks(int electionTimeoutCount) {
+    return (long) electionTimeoutCount * state.options.maxElectionTicks();
+  }
+}

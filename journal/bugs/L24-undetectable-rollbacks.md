@@ -1,7 +1,7 @@
 # L24: commits are lost when no running process knows of them
 
 **Found by** earlier reviews as limits (journal/assumptions.md), and shown on real processes by an independent tester of suspected losses, a model,
-who argued that three variants have no fix. Those arguments hold, but only for copies that nothing contradicts. **Partly open.**
+who argued that three variants have no fix. Those arguments hold, but only for copies that nothing contradicts. **Fixed where any process has evidence. The rest is outside the [fault model](../../docs/guarantees.md#fault-model).**
 
 Each history needs more lost disks than a group tolerates, or a copy after `trust-disk`. In each, a majority holds a commit, and then no reachable disk does.
 
@@ -89,29 +89,33 @@ On three real nodes, one of them lagging, restoring `log/` and `store/` on the o
 
 A deleted log that is put back after its replacement has committed is recognized by its [random ID](../log-identity.md).
 
-## Open variants
+## Variants outside the fault model
+
+These left the known issues in 0.8.0. Each needs a rollback beside a second fault, or of the only copy, and each has two histories below that no process can tell apart.
+Their tests assert the stated limit, so a rule that closes one fails its test. Comparing the former README row with the fault model showed three omissions in the model's wording:
+a clone beside a silent original, five voters after a move, and a founder's directory from 0.2.0. It now names them.
 
 Apart from the fifth row and the memory image, each now also needs a copy that the counter does not expose. The node finds the same files in both columns:
 
-| Must start as current | Cannot be told from | Expected failure |
+| Must start as current | Cannot be told from | Test of the limit |
 |---|---|---|
-| The directory has moved to another machine, or has never had a writable outside file; a container has lost that file | An old copy starts there | `RollbackDetectorTest#recognizesAnOldCopyOnAnotherMachine` |
+| The directory has moved to another machine, or has never had a writable outside file; a container has lost that file | An old copy starts there | `RollbackDetectorTest#acceptsAnOldCopyOnAnotherMachine` |
 | The machine lost power at t | The outside file is restored from t too, or the node was killed within 250 ms of a copy at t | The first test of the next table |
 
 In each row, the running processes have the same disks, memory and messages in both histories. The manual requires service in the first, so any
 deterministic rule also serves in the second. Time does not separate them: the first may include an idle period or an outage of any length.
 
-| Must serve | Cannot be told from | Expected failure |
+| Must serve | Cannot be told from | Test of the limit |
 |---|---|---|
-| A, B and C lose power at t, and restart | A and B are copied at t, while they run. C stops at t. A and B commit, and all restart, A and B from the copies | `RolledBackDiskTest#keepsCommitsDespiteTwoCopiesOfRunningNodes` |
-| The same, and A's disk is replaced | B is copied and C stops at t. A and B commit. A is wiped, and B restarts from the copy | `#keepsCommitsDespiteACopyBesideAnEmptyDisk` |
-| The same again | As before, but the copy starts as a second process, while the first B is paused or cut off | `#keepsCommitsDespiteACloneOfASilentNodeBesideAnEmptyDisk` |
-| C is demoted and down. A and B lose power at t, and restart | B is copied and A stops at t. C returns, is trusted, commits with B, and stops. A and the copy start | `#keepsCommitsDespiteACopyAfterATrust` |
-| C is demoted and down. B stops at t, and later starts from any older copy, while A keeps running | A is cut off from t on. B and the trusted C commit, C stops, and B starts from that copy | `#keepsCommitsDespiteACopyAfterATrustBesideARunningVoter` |
-| The three voters A, B and C lose power at t, and restart | C stops at t. The group grows to five voters, and commits. A and B start from copies from t, with C, while D and E are down | `#keepsCommitsDespiteTwoCopiesAmongFiveVotersAfterAMove` |
-| B is paused at t while C is cut off. A dies, and B resumes | B's memory and disk are copied at t. A and B commit, both die, and the image resumes | `#keepsCommitsDespiteAResumedMemoryImage` |
-| A one-node cluster restarts | It grew. Its whole machine is restored, and no peer reaches it | `FounderCopyTest#rolledBackMachineWaitsForSilentPeers` |
-| A one-node cluster of 0.2.0 is upgraded | It grew. A copy that 0.2.0 wrote starts at a location without the peers file, and no peer reaches it | `FounderCopyTest#copyOfRelease020WaitsAtALocationWithoutTheFile` |
+| A, B and C lose power at t, and restart | A and B are copied at t, while they run. C stops at t. A and B commit, and all restart, A and B from the copies | `RolledBackDiskTest#losesCommitsToTwoCopiesOfRunningNodes` |
+| The same, and A's disk is replaced | B is copied and C stops at t. A and B commit. A is wiped, and B restarts from the copy | `#losesCommitsToACopyBesideAnEmptyDisk` |
+| The same again | As before, but the copy starts as a second process, while the first B is paused or cut off | `#losesCommitsToACloneOfASilentNodeBesideAnEmptyDisk` |
+| C is demoted and down. A and B lose power at t, and restart | B is copied and A stops at t. C returns, is trusted, commits with B, and stops. A and the copy start | `#losesCommitsToACopyAfterATrust` |
+| C is demoted and down. B stops at t, and later starts from any older copy, while A keeps running | A is cut off from t on. B and the trusted C commit, C stops, and B starts from that copy | `#losesCommitsToACopyAfterATrustBesideARunningVoter` |
+| The three voters A, B and C lose power at t, and restart | C stops at t. The group grows to five voters, and commits. A and B start from copies from t, with C, while D and E are down | `#losesCommitsToTwoCopiesAmongFiveVotersAfterAMove` |
+| B is paused at t while C is cut off. A dies, and B resumes | B's memory and disk are copied at t. A and B commit, both die, and the image resumes | `#losesCommitsToAResumedMemoryImage` |
+| A one-node cluster restarts | It grew. Its whole machine is restored, and no peer reaches it | `FounderCopyTest#rolledBackMachineStartsAloneIfNoPeerReachesIt` |
+| A one-node cluster of 0.2.0 is upgraded | It grew. A copy that 0.2.0 wrote starts at a location without the peers file, and no peer reaches it | `FounderCopyTest#copyOfRelease020StartsAloneAtALocationWithoutTheFile` |
 
 A witness that separates all of them would need a synced write for each commit, and would be one more disk that is assumed not to roll back.
 

@@ -2,9 +2,10 @@ package io.cedarleaf.tx.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -122,40 +123,40 @@ final class RolledBackDiskTest {
   }
 
   @Test
-  void keepsCommitsDespiteTwoCopiesOfRunningNodes() {
+  void losesCommitsToTwoCopiesOfRunningNodes() {
     FakeDisk copyA = nodeA.disk.createCopy();
     FakeDisk copyB = nodeB.disk.createCopy();
     commitWithoutNodeC();
     nodeA.restartWith(copyA);
     nodeB.restartWith(copyB);
     nodeC.start();
-    expectKnownLoss();
+    assertViolationOccurs("lacks committed index");
   }
 
   @Test
-  void keepsCommitsDespiteACopyBesideAnEmptyDisk() {
+  void losesCommitsToACopyBesideAnEmptyDisk() {
     FakeDisk copyB = nodeB.disk.createCopy();
     commitWithoutNodeC();
     nodeA.restartWith(nodeA.disk.createLost());
     nodeB.restartWith(copyB);
     nodeC.start();
-    expectKnownLoss();
+    assertViolationOccurs("lacks committed index");
   }
 
   @Test
-  void keepsCommitsDespiteACloneOfASilentNodeBesideAnEmptyDisk() {
+  void losesCommitsToACloneOfASilentNodeBesideAnEmptyDisk() {
     FakeDisk clone = nodeB.disk.createCopy();
     commitWithoutNodeC();
     cluster.partitionedNodes = Set.of(nodeB);
     cluster.startTwin(nodeB, clone);
     nodeA.restartWith(nodeA.disk.createLost());
     nodeC.start();
-    expectKnownLoss();
+    assertViolationOccurs("lacks committed index");
   }
 
   /** Here nodes B and C commit, and node A lacks the commit. */
   @Test
-  void keepsCommitsDespiteACopyAfterATrust() {
+  void losesCommitsToACopyAfterATrust() {
     nodeC.stop();
     cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 20);
     FakeDisk copyB = nodeB.disk.createCopy();
@@ -167,11 +168,11 @@ final class RolledBackDiskTest {
     nodeC.stop();
     nodeB.restartWith(copyB);
     nodeA.start();
-    KnownBug.expectFailure("L24", "different states", this::assertNoCommitIsLost);
+    assertViolationOccurs("different states");
   }
 
   @Test
-  void keepsCommitsDespiteACopyAfterATrustBesideARunningVoter() {
+  void losesCommitsToACopyAfterATrustBesideARunningVoter() {
     nodeC.stop();
     cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 20);
     FakeDisk copyB = nodeB.disk.createCopy();
@@ -184,14 +185,14 @@ final class RolledBackDiskTest {
     nodeC.stop();
     nodeB.restartWith(copyB);
     cluster.healNetwork();
-    KnownBug.expectFailure("L24", "different states", this::assertNoCommitIsLost);
+    assertViolationOccurs("different states");
   }
 
   @Test
-  void keepsCommitsDespiteTwoCopiesAmongFiveVotersAfterAMove() {
+  void losesCommitsToTwoCopiesAmongFiveVotersAfterAMove() {
     restoreThreeOfFiveVoters();
     cluster.nodes.subList(3, 5).forEach(TestNode::stop);
-    expectKnownLoss();
+    assertViolationOccurs("lacks committed index");
   }
 
   @Test
@@ -221,7 +222,7 @@ final class RolledBackDiskTest {
 
   /** A second cluster with the same seed supplies an image of node B, with the same nonce. */
   @Test
-  void keepsCommitsDespiteAResumedMemoryImage() {
+  void losesCommitsToAResumedMemoryImage() {
     TestNode image = TestCluster.startCluster(3).getNode(nodeB.id);
     cluster.isolateNode(nodeC.id);
     cluster.commitValue();
@@ -230,7 +231,7 @@ final class RolledBackDiskTest {
     nodeB.disk = image.disk;
     nodeB.stateHash = image.stateHash;
     cluster.healNetwork();
-    expectKnownLoss();
+    assertViolationOccurs("lacks committed index");
   }
 
   private FakeDisk copyDiskAndRestart(TestNode node) {
@@ -245,8 +246,14 @@ final class RolledBackDiskTest {
     return cluster.commitValue();
   }
 
-  private void expectKnownLoss() {
-    KnownBug.expectFailure("L24", "lacks committed index", this::assertNoCommitIsLost);
+  /**
+   * Shows a limit of the fault model in docs/guarantees.md: the processes cannot tell this history
+   * from one in which they must serve.
+   */
+  private void assertViolationOccurs(String expectedMessage) {
+    assertThatThrownBy(() -> cluster.runTicks(500))
+        .isInstanceOf(VerifyException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   /**

@@ -167,6 +167,7 @@ components:
     Decimal: {type: string, pattern: '^-?[0-9]+$'}
     PageSize: {type: integer, minimum: 0, maximum: 10000, default: 1000}
     Partition: {type: string, minLength: 1}
+    WaitMillis: {type: integer, minimum: 0, maximum: 30000, description: How long to wait for a write. Needs after or changed_since.}
     Placement: {type: object, properties: {node_ids: {type: array, items: {type: integer}}}}
     Step:
       type: object
@@ -223,6 +224,7 @@ components:
         entry_limit: {$ref: '#/components/schemas/PageSize'}
         cursor: {type: string, description: A log record's cursor. Needs exactly one key.}
         allow_stale: {type: boolean}
+        wait_millis: {$ref: '#/components/schemas/WaitMillis'}
         after:
           description: Reads the oldest entries of one log after this one.
           oneOf: [{const: start}, {$ref: '#/components/schemas/Entry'}]
@@ -237,6 +239,8 @@ components:
         end: {type: string, description: The lowest item to exclude. No bound if empty.}
         reverse: {type: boolean}
         keys_only: {type: boolean}
+        changed_since: {$ref: '#/components/schemas/Int64', description: Returns only the keys written after this snapshot.}
+        wait_millis: {$ref: '#/components/schemas/WaitMillis'}
         fresh_snapshot: {type: boolean, description: Continues after cursor at a new snapshot.}
         limit: {$ref: '#/components/schemas/PageSize'}
         cursor: {type: string}
@@ -271,6 +275,7 @@ components:
         snapshot: {$ref: '#/components/schemas/Decimal'}
         records: {type: array, items: {$ref: '#/components/schemas/Record'}}
         cursor: {type: string, description: 'Set unless a scan has ended. The next page can be empty.'}
+        lists_all_keys: {type: boolean, description: 'The deletions after changed_since are unknown, so every existing key is listed.'}
     Record:
       type: object
       required: [partition, item, kind, version]
@@ -283,6 +288,7 @@ components:
         value_base64: {type: string, contentEncoding: base64}
         entries: {type: array, items: {$ref: '#/components/schemas/Entry'}}
         cursor: {type: string, description: Set if the log has older entries.}
+        unchanged: {type: boolean, description: With lists_all_keys. The content is omitted.}
         has_newer_entries: {type: boolean, description: For a read with after.}
         truncated: {type: boolean, description: Entries that followed after may have been removed.}
     Entry:

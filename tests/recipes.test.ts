@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import type { KeyRecord } from "../clients/typescript/src/index.js";
 import { createClient, createKey } from "./cluster.js";
 import * as recipes from "./recipes.js";
 
@@ -68,4 +69,24 @@ test("of 100 concurrent saves, the 50 within the quota commit", async () => {
 
   assert.equal(results.filter(Boolean).length, 50);
   assert.equal((await client.scan(`note/${userId}`)).records.length, 50);
+});
+
+test("a second device follows saves and deletions, also after a long time offline", async () => {
+  const { partition } = createKey();
+  const replaceNote = (oldItem: string, item: string) =>
+    client.run((transaction) => {
+      transaction.delete({ partition, item: oldItem }, "any");
+      transaction.put({ partition, item }, "text", "any");
+    });
+  const notes = new Map<string, KeyRecord>();
+  await replaceNote("", "a");
+  const snapshot = await recipes.syncNotes(client, partition, notes);
+  assert.deepEqual([...notes.keys()], ["a"]);
+
+  await Promise.all([recipes.syncNotes(client, partition, notes, snapshot), replaceNote("a", "b")]);
+  assert.deepEqual([...notes.keys()], ["b"]);
+
+  await replaceNote("b", "c");
+  await recipes.syncNotes(client, partition, notes, "1");
+  assert.deepEqual([...notes.keys()], ["c"]);
 });

@@ -2,7 +2,9 @@
 import {
   AbortedError,
   type CedartxClient,
+  type ChangePage,
   type Key,
+  type KeyRecord,
   type LogEntry,
 } from "../clients/typescript/src/index.js";
 
@@ -49,4 +51,29 @@ export async function createNoteWithinQuota(
     if (error instanceof AbortedError && error.outcome.reason === "BOUND_EXCEEDED") return false;
     throw error;
   }
+}
+
+export async function syncNotes(
+  client: CedartxClient,
+  partition: string,
+  notes: Map<string, KeyRecord>,
+  changedSince?: string,
+) {
+  const options = { changedSince, waitMillis: changedSince ? 30_000 : 0 };
+  const unlistedItems = new Set(notes.keys());
+  let page: ChangePage | undefined;
+  do {
+    page = await client.scan(partition, { ...options, cursor: page?.cursor });
+    for (const record of page.records) {
+      unlistedItems.delete(record.item);
+      if (record.version === notes.get(record.item)?.version) continue;
+      const [note] = record.unchanged
+        ? (await client.read([record], { snapshot: page.snapshot })).records
+        : [record];
+      if (note && note.kind !== "absent") notes.set(record.item, note);
+      else notes.delete(record.item);
+    }
+  } while (page.cursor);
+  if (page.lists_all_keys) for (const item of unlistedItems) notes.delete(item);
+  return page.snapshot;
 }

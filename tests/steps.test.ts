@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { generateId, type Step } from "../clients/typescript/src/index.js";
 import { createCheckedClient } from "./checked-client.js";
-import { createKey, endpoints } from "./cluster.js";
+import { createClient, createKey, endpoints } from "./cluster.js";
 import { runCedartx } from "./commands.js";
 
 const client = createCheckedClient();
@@ -78,6 +78,11 @@ test("an invalid read is refused with the name of its field", async () => {
     /start is above end/,
   );
   await assert.rejects(client.scan("p", { end: "\ud800" }), /end is not valid Unicode/);
+  await assert.rejects(client.scan("p", { waitMillis: 1 }), /wait_millis needs changed_since/);
+  await assert.rejects(
+    client.read([key], { after: "start", waitMillis: 30_001 }),
+    /wait_millis is 30001/,
+  );
   await assert.rejects(client.read([key, key], { after: "start" }), /after needs exactly one key/);
   await assert.rejects(
     client.read([key], { after: "start", allow_stale: true }),
@@ -157,4 +162,26 @@ test("an option has the same names in a transaction as outside, and no other", a
     client.begin().read(log, { limit: 1 } as object),
     /limit is an unknown option/,
   );
+});
+
+test("a watch is sent once, and waits beyond the timeout", async () => {
+  const { partition } = createKey();
+  const { snapshot } = await client.scan(partition);
+  let sendCount = 0;
+  const watcher = createClient({
+    timeoutMillis: 4000,
+    fetch: (url, request) => {
+      if (typeof request?.body === "string" && request.body.includes(partition)) sendCount++;
+      return fetch(url, request);
+    },
+  });
+
+  const [page, output] = await Promise.all([
+    watcher.scan(partition, { changedSince: snapshot, waitMillis: 4500 }),
+    runDataCommand("scan", partition, `--changed-since=${snapshot}`, "--wait=1s"),
+    client.scan(partition, { changedSince: "1", waitMillis: 1 }),
+  ]);
+
+  assert.deepEqual([page.records, sendCount], [[], 1]);
+  assert.match(output, /^snapshot=\d+\n$/);
 });

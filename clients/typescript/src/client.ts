@@ -19,6 +19,7 @@ import { resolveCursor } from "./paged-read.js";
 import { ResumePoint } from "./resume-point.js";
 import { Transaction } from "./transaction.js";
 import type {
+  ChangePage,
   CommitStep,
   Committed,
   Conflict,
@@ -261,11 +262,21 @@ export class CedartxClient {
           : options.after,
       keys: keys.map(({ partition, item }) => ({ partition, item })),
     };
-    return this.#dispatcher.executeRequest({ method: "POST", path: "/v1/read", body });
+    return this.#dispatcher.executeRequest({
+      method: "POST",
+      path: "/v1/read",
+      body,
+      waitMillis: body.wait_millis,
+    });
   }
 
   /** Returns one page of the items of partition. Only the last page can be empty. */
   scan(partition: string, options: ScanOptions & KeysOnly): Promise<ReadResult<RecordHeader>>;
+  scan(
+    partition: string,
+    options: ScanOptions &
+      ({ changedSince: string | undefined } | { changed_since: string | undefined }),
+  ): Promise<ChangePage>;
   scan(partition: string, options?: ScanOptions): Promise<ReadResult>;
   async scan(partition: string, options: ScanOptions = {}): Promise<ReadResult> {
     for (let body = { ...normalizeOptions(options), partition }; ;) {
@@ -273,6 +284,7 @@ export class CedartxClient {
         method: "POST",
         path: "/v1/scan",
         body,
+        waitMillis: body.cursor ? 0 : body.wait_millis,
       });
       if (page.records.length > 0 || page.cursor === undefined) return page;
       body = { ...body, cursor: page.cursor };

@@ -38,6 +38,8 @@ export interface Request {
   decidedId?: string;
   /** A staging has no UNKNOWN outcome, so a node reports one in doubt as UNAVAILABLE. */
   stagesSteps?: boolean;
+  /** The wait_millis in body, which precede the timeout. */
+  waitMillis?: number;
 }
 
 export interface DispatcherOptions {
@@ -90,10 +92,15 @@ export class Dispatcher {
 
   async #sendUntilAnswered(request: Request): Promise<object> {
     const { timeoutMillis } = this.#options;
-    const deadlineMillis = performance.now() + timeoutMillis;
+    // A node refuses an invalid wait_millis at once.
+    const waitMillis = Math.min(
+      Math.max(Number(request.waitMillis) || 0, 0),
+      MAX_SERVER_TIMEOUT_MILLIS,
+    );
+    const deadlineMillis = performance.now() + waitMillis + timeoutMillis;
     const marginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 5);
     // Serialized once: every send must carry the same steps, even if the caller changes its objects.
-    const body = request.body && formatBody(request.body);
+    let body = request.body && formatBody(request.body);
     const denyingEndpoints = new Set<Endpoint>();
     let inDoubtId: string | undefined;
     let overloadCount = 0;
@@ -138,6 +145,11 @@ export class Dispatcher {
         throw inDoubtId === undefined ? refusal : convertToUnknownOutcome(inDoubtId, refusal);
       }
       await sleep(delayMillis);
+      if (waitMillis > 0)
+        body = formatBody({
+          ...request.body,
+          wait_millis: Math.floor(this.#getRemainingWaitMillis(deadlineMillis)),
+        });
     }
   }
 
@@ -220,9 +232,10 @@ export class Dispatcher {
     marginMillis: number,
   ): Promise<SendResult> {
     const remainingMillis = deadlineMillis - performance.now();
+    const waitMillis = this.#getRemainingWaitMillis(deadlineMillis);
     const serverMillis = Math.max(
       1,
-      Math.min(MAX_SERVER_TIMEOUT_MILLIS, Math.floor(remainingMillis - marginMillis)),
+      Math.min(MAX_SERVER_TIMEOUT_MILLIS, Math.floor(remainingMillis - waitMillis - marginMillis)),
     );
     const query = new URLSearchParams({ ...request.query, timeout_millis: String(serverMillis) });
     const headers = this.#createHeaders();
@@ -258,9 +271,9 @@ export class Dispatcher {
         () => void abortUnlessUploading(),
         Math.min(transferMillis, spareMillis),
       );
-    }, resendDelayMillis);
+    }, waitMillis + resendDelayMillis);
     // A node that is cut off from its peers answers probes, and serves nothing.
-    let progressMillis = performance.now();
+    let progressMillis = performance.now() + waitMillis;
     const stallCheck = setInterval(() => {
       const limitMillis = Math.min(
         endpoint.getAnswerTimeoutMillis(),
@@ -321,6 +334,10 @@ export class Dispatcher {
       JSON.stringify({ keys: [{ partition: `cedartx-probe/${randomUUID()}` }] }),
     );
     if (response?.clusterId && "answer" in classifyResponse(response)) endpoint.recordServed();
+  }
+
+  #getRemainingWaitMillis(deadlineMillis: number): number {
+    return Math.max(0, deadlineMillis - this.#options.timeoutMillis - performance.now());
   }
 
   #createHeaders() {

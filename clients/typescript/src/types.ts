@@ -65,6 +65,7 @@ export type KeyRecord = Required<Key> & {
   version: Version;
   /** For a read with after: a trim or a deletion may have removed entries that followed it. */
   truncated?: true;
+  unchanged?: never;
 } & (
     | { kind: "absent" }
     | ({ kind: "value" } & Value)
@@ -72,7 +73,13 @@ export type KeyRecord = Required<Key> & {
     | { kind: "log"; entries: LogEntry[]; cursor?: string; has_newer_entries?: true }
   );
 
-export interface ReadOptions {
+/** How long to wait for a write, in addition to the timeout. Needs after or changedSince. */
+export interface WaitOptions {
+  waitMillis?: number;
+  wait_millis?: number;
+}
+
+export interface ReadOptions extends WaitOptions {
   snapshot?: string;
   entryLimit?: number;
   entry_limit?: number;
@@ -82,7 +89,10 @@ export interface ReadOptions {
   after?: EntryPosition | "start";
 }
 
-export interface ScanOptions extends ItemRange {
+export interface ScanOptions extends ItemRange, WaitOptions {
+  /** Returns only the keys written after this snapshot, the deleted ones as absent. */
+  changedSince?: string;
+  changed_since?: string;
   /** Returns the highest items first. */
   reverse?: boolean;
   /** Continues after cursor at a new snapshot, so that the cursor never expires. */
@@ -97,6 +107,12 @@ export interface ScanOptions extends ItemRange {
 export type KeysOnly = { keysOnly: true } | { keys_only: true };
 
 export type RecordHeader = Pick<KeyRecord, "partition" | "item" | "kind" | "version">;
+
+/** A page of a scan with changedSince. */
+export interface ChangePage extends ReadResult<KeyRecord | (RecordHeader & { unchanged: true })> {
+  /** The deletions are no longer known, so the pages list every existing key instead. */
+  lists_all_keys?: true;
+}
 
 export interface ReadResult<Item = KeyRecord> {
   snapshot: string;

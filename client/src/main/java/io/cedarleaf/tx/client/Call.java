@@ -3,6 +3,7 @@ package io.cedarleaf.tx.client;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,13 @@ final class Call {
   final CompletableFuture<Response> future = new CompletableFuture<>();
   final long deadlineNanos;
   final long timeoutNanos;
+
+  /** When the wait_millis of a watch end. For any other call, its start. */
+  private final long waitEndNanos;
+
+  /** BODY_NOT_SET unless the call is a watch. */
+  private final Request.BodyCase watchType;
+
   private final long transferNanos;
   long sequenceNumber;
 
@@ -63,7 +71,33 @@ final class Call {
     transferNanos = serializedRequest.size() * TRANSFER_NANOS_PER_BYTE;
     slot = Router.getSlot(request);
     this.timeoutNanos = timeoutNanos;
-    deadlineNanos = nowNanos + timeoutNanos;
+    ScanRequest scan = request.getScan();
+    int waitMillis =
+        Math.max(
+            request.getRead().getWaitMillis(),
+            scan.getCursor().isEmpty() ? scan.getWaitMillis() : 0);
+    watchType = waitMillis == 0 ? Request.BodyCase.BODY_NOT_SET : request.getBodyCase();
+    waitEndNanos = nowNanos + waitMillis * 1_000_000L;
+    deadlineNanos = waitEndNanos + timeoutNanos;
+  }
+
+  boolean isWatch() {
+    return watchType != Request.BodyCase.BODY_NOT_SET;
+  }
+
+  long getRemainingWaitNanos(long nowNanos) {
+    return isWatch() ? Math.max(0, waitEndNanos - nowNanos) : 0;
+  }
+
+  /** Adds the remaining wait_millis of a watch to the fields of a send. */
+  Request.Builder addWait(Request.Builder sendFields, long nowNanos) {
+    int waitMillis = (int) Math.max(1, getRemainingWaitNanos(nowNanos) / 1_000_000);
+    if (watchType == Request.BodyCase.SCAN) {
+      sendFields.getScanBuilder().setWaitMillis(waitMillis);
+    } else if (watchType == Request.BodyCase.READ) {
+      sendFields.getReadBuilder().setWaitMillis(waitMillis);
+    }
+    return sendFields;
   }
 
   boolean isLarge() {
@@ -90,9 +124,9 @@ final class Call {
         && Math.max(sentNanos, node.pendingReadNanos) > node.downloadStartNanos;
   }
 
-  /** Returns the time since the latest send, less the time that its transfers may have taken. */
+  /** Returns the time since the latest send, less its wait and the time that transfers may take. */
   long getWaitedNanos(long nowNanos) {
-    long startNanos = sentNanos + transferNanos;
+    long startNanos = sentNanos + transferNanos + getRemainingWaitNanos(sentNanos);
     if (node != null) {
       startNanos = Math.max(startNanos, node.downloadNanos);
       if (isLarge()) {

@@ -422,7 +422,7 @@ final class Dispatcher implements Transport.Listener {
   private boolean shouldResend(Call call) {
     long waitedNanos = call.getWaitedNanos(nowNanos);
     if (call.node != null && !call.node.available) {
-      return waitedNanos >= 0;
+      return waitedNanos >= 0 || call.isWatch();
     }
     Route route = router.getRoute(call);
     if (route != null && route.hasNewerLeader(call, waitedNanos, nowNanos)) {
@@ -451,7 +451,7 @@ final class Dispatcher implements Transport.Listener {
   }
 
   private void sendCall(Call call, @Nullable Node node) {
-    long remainingNanos = call.deadlineNanos - nowNanos;
+    long remainingNanos = call.deadlineNanos - nowNanos - call.getRemainingWaitNanos(nowNanos);
     // mutation client-endpoint-agreement: delete `|| !binding.tryBind(call, nowNanos)`
     if (node == null || remainingNanos <= 0 || !binding.tryBind(call, nowNanos)) {
       return;
@@ -475,7 +475,7 @@ final class Dispatcher implements Transport.Listener {
     long timeoutMillis =
         (remainingNanos - Math.min(MAX_REPLY_MARGIN_NANOS, remainingNanos / 5)) / 1_000_000;
     Request sendFields =
-        Request.newBuilder()
+        call.addWait(Request.newBuilder(), nowNanos)
             .setRequestId(call.requestId)
             .setTimeoutMillis((int) Math.max(1, Math.min(Limits.MAX_TIMEOUT_MILLIS, timeoutMillis)))
             .build();

@@ -248,6 +248,7 @@ final class ShardLeader {
           leadership.stagingReservations.recordFullFollower(call.getReportStagingFull());
       case FAIL_STALLED_VALIDATION ->
           participant.failStalledValidation(call.getFailStalledValidation());
+      case POLL_WRITES -> leadership.recentWrites.handlePoll(call.getPollWrites(), responder);
       case PROBE -> responder.sendDone();
       case BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());
@@ -301,6 +302,7 @@ final class ShardLeader {
       validator.settler.tick();
       validator.reruns.tick();
       reader.tick();
+      leadership.recentWrites.tick();
       validator.keys.tick();
       sweeper.tick();
       purger.tick();
@@ -320,6 +322,7 @@ final class ShardLeader {
 
   void finishTurn() {
     reader.finishTurn();
+    leadership.recentWrites.finishTurn();
     validator.settler.finishTurn();
     validator.keys.finishTurn();
   }

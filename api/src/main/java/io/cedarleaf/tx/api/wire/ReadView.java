@@ -11,6 +11,7 @@ public final class ReadView extends MessageView {
   private final PositionView after = new PositionView();
   private long snapshot;
   private int entryLimit;
+  private int waitMillis;
   private boolean allowStale;
 
   ReadView(int maxKeyCount) {
@@ -37,6 +38,10 @@ public final class ReadView extends MessageView {
     return entryLimit;
   }
 
+  public int getWaitMillis() {
+    return waitMillis;
+  }
+
   public boolean getAllowStale() {
     return allowStale;
   }
@@ -49,6 +54,7 @@ public final class ReadView extends MessageView {
       case ReadRequest.SNAPSHOT_FIELD_NUMBER << 3 | VARINT -> snapshot = input.readInt64();
       case ReadRequest.ENTRY_LIMIT_FIELD_NUMBER << 3 | VARINT -> entryLimit = input.readUInt32();
       case ReadRequest.ALLOW_STALE_FIELD_NUMBER << 3 | VARINT -> allowStale = input.readBool();
+      case ReadRequest.WAIT_MILLIS_FIELD_NUMBER << 3 | VARINT -> waitMillis = input.readUInt32();
       case ReadRequest.AFTER_FIELD_NUMBER << 3 | DELIMITED -> after.mergeMessage(input, source);
       default -> {
         return false;
@@ -64,6 +70,7 @@ public final class ReadView extends MessageView {
     after.clear();
     snapshot = 0;
     entryLimit = 0;
+    waitMillis = 0;
     allowStale = false;
   }
 }

@@ -157,6 +157,7 @@ public final class RequestValidator {
     checkNotNegative("snapshot", read.getSnapshot());
     checkLimit("entry_limit", toUnsignedLong(read.getEntryLimit()), Limits.MAX_PAGE_SIZE);
     checkLimit("cursor size in bytes", read.getCursor().getLength(), Limits.MAX_CURSOR_BYTES);
+    validateWait(read.getWaitMillis(), "after", read.getAfter().isPresent(), read.getSnapshot());
     if (read.getAfter().isPresent()) {
       validateForwardRead(read);
     }
@@ -180,6 +181,12 @@ public final class RequestValidator {
     validateKeyText(scan.getPartition(), "prefix", scan.getPrefix());
     validateItemBounds(scan.getStart(), scan.getEnd());
     checkNotNegative("snapshot", scan.getSnapshot());
+    checkNotNegative("changed_since", scan.getChangedSince());
+    validateWait(
+        scan.getWaitMillis(), "changed_since", scan.getChangedSince() != 0, scan.getSnapshot());
+    if (scan.getFreshSnapshot() && scan.getChangedSince() != 0) {
+      throw createInvalid("fresh_snapshot cannot be combined with changed_since");
+    }
     if (scan.getFreshSnapshot() && scan.getSnapshot() != 0) {
       throw createInvalid("fresh_snapshot cannot be combined with snapshot");
     }
@@ -197,6 +204,15 @@ public final class RequestValidator {
       throw createInvalid("start is above end; start is the lower bound, also with reverse");
     }
     return startBytes + endBytes;
+  }
+
+  private static void validateWait(
+      int waitMillis, String positionName, boolean hasPosition, long snapshot) {
+    checkLimit("wait_millis", toUnsignedLong(waitMillis), Limits.MAX_WAIT_MILLIS);
+    if (waitMillis != 0 && (!hasPosition || snapshot != 0)) {
+      throw createInvalid(
+          "wait_millis needs %s, and cannot be combined with snapshot".formatted(positionName));
+    }
   }
 
   private static void validateId(IdView id) {

@@ -68,6 +68,7 @@ public final class GetCommand extends DataCommand {
             .setSnapshot(page.getSnapshot())
             .setCursor(page.parseCursor())
             .setEntryLimit(entryLimit)
+            .setWaitMillis(page.getWaitMillis())
             .setAllowStale(allowStale);
     if (afterPosition != null) {
       read.setAfter(EntryPositions.parsePosition("--after", afterPosition));

@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.cli.data;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.server.json.JsonRequests;
+import java.time.Duration;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -20,6 +22,17 @@ final class PageOptions {
       showDefaultValue = Visibility.NEVER,
       description = "Continue after the page that printed this cursor.")
   private String cursor = "";
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      showDefaultValue = Visibility.NEVER,
+      description = "With --after or --changed-since: wait this long for a write, at most 30s.")
+  private Duration waitDuration = Duration.ZERO;
+
+  int getWaitMillis() {
+    return Ints.saturatedCast(waitDuration.toMillis());
+  }
 
   long getSnapshot() {
     return snapshot;

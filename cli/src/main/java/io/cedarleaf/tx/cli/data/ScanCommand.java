@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.json.SnapshotGuard;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,6 +26,13 @@ public final class ScanCommand extends DataCommand {
   @Option(names = "--fresh-snapshot", description = "Continue after --cursor at a new snapshot.")
   private boolean freshSnapshot;
 
+  @Option(
+      names = "--changed-since",
+      paramLabel = "SNAPSHOT",
+      showDefaultValue = Visibility.NEVER,
+      description = "List only the items written or deleted after this snapshot.")
+  private long changedSince;
+
   @Option(names = "--limit", paramLabel = "N", description = "Records per page.")
   private int limit = Limits.DEFAULT_PAGE_SIZE;
 
@@ -41,6 +49,8 @@ public final class ScanCommand extends DataCommand {
                 .setKeysOnly(keysOnly)
                 .setFreshSnapshot(freshSnapshot)
                 .setLimit(limit)
+                .setChangedSince(changedSince)
+                .setWaitMillis(page.getWaitMillis())
                 .setSnapshot(page.getSnapshot())
                 .setCursor(page.parseCursor()));
   }

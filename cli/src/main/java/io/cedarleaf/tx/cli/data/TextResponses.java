@@ -75,12 +75,18 @@ final class TextResponses {
     var text = new StringBuilder();
     for (KeyRecord record : result.getRecordsList()) {
       appendRecordHeader(text, record, clusterId);
-      if (!result.getKeysOnly()) {
+      if (record.getUnchanged()) {
+        text.append(" unchanged=true");
+      } else if (!result.getKeysOnly()) {
         appendContent(text, record);
       }
       text.append('\n');
     }
-    return text + "snapshot=" + result.getSnapshot() + formatCursor(result.getCursor());
+    return text
+        + "snapshot="
+        + result.getSnapshot()
+        + (result.getListsAllKeys() ? " lists_all_keys=true" : "")
+        + formatCursor(result.getCursor());
   }
 
   private static void appendRecordHeader(StringBuilder text, KeyRecord record, String clusterId) {

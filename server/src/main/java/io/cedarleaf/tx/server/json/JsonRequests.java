@@ -56,7 +56,7 @@ public final class JsonRequests {
 
   private static final List<String> KEY_FIELDS = List.of("partition", "item");
   private static final List<String> READ_FIELDS =
-      List.of("keys", "snapshot", "entry_limit", "cursor", "allow_stale", "after");
+      List.of("keys", "snapshot", "entry_limit", "cursor", "allow_stale", "after", "wait_millis");
   private static final List<String> SCAN_FIELDS =
       List.of(
           "partition",
@@ -68,7 +68,9 @@ public final class JsonRequests {
           "limit",
           "cursor",
           "snapshot",
-          "fresh_snapshot");
+          "fresh_snapshot",
+          "changed_since",
+          "wait_millis");
   private static final String OPERATION_NAMES =
       "put, delete, add, append, trim, check or check_range";
 
@@ -248,6 +250,7 @@ public final class JsonRequests {
             case "after" ->
                 read.setAfter(
                     reader.isString("start") ? EntryPositions.START : readPosition(reader));
+            case "wait_millis" -> read.setWaitMillis(reader.readCount(Limits.MAX_WAIT_MILLIS));
             case "allow_stale" -> read.setAllowStale(reader.readBoolean());
             default -> throw new IllegalStateException(name);
           }
@@ -313,6 +316,8 @@ public final class JsonRequests {
             case "reverse" -> scan.setReverse(reader.readBoolean());
             case "keys_only" -> scan.setKeysOnly(reader.readBoolean());
             case "fresh_snapshot" -> scan.setFreshSnapshot(reader.readBoolean());
+            case "changed_since" -> scan.setChangedSince(reader.readLong());
+            case "wait_millis" -> scan.setWaitMillis(reader.readCount(Limits.MAX_WAIT_MILLIS));
             case "limit" -> scan.setLimit(reader.readCount(Limits.MAX_PAGE_SIZE));
             case "cursor" -> scan.setCursor(parseCursor(reader.readString()));
             case "snapshot" -> scan.setSnapshot(reader.readLong());

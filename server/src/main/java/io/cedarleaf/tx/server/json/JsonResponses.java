@@ -218,16 +218,21 @@ public final class JsonResponses {
         result.getRecordsList(),
         result.getKeysOnly() ? this::writeRecordHeader : this::writeRecord);
     writeCursor(result.getCursor());
+    writeFlag("lists_all_keys", result.getListsAllKeys());
   }
 
   private void writeRecordHeader(KeyRecord record) {
     writeKey(record.getKey());
     json.writeStringProperty("kind", record.getKind().name().toLowerCase(Locale.ROOT));
     json.writeStringProperty("version", formatVersion(record.getVersion()));
+    writeFlag("unchanged", record.getUnchanged());
   }
 
   private void writeRecord(KeyRecord record) {
     writeRecordHeader(record);
+    if (record.getUnchanged()) {
+      return;
+    }
     switch (record.getKind()) {
       case VALUE -> writeValue(record.getValue());
       case COUNTER -> writeDecimal("value", record.getCounter());

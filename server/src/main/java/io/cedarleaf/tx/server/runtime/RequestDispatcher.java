@@ -350,7 +350,8 @@ public final class RequestDispatcher implements RequestExecutor {
       if (--remainingCount <= chargedCount / 2) {
         releaseAnswered();
       }
-      metrics.recordResponse(response, queue.thread().getNowNanos() - dispatch.startNanos);
+      metrics.recordResponse(
+          response, queue.thread().getNowNanos() - dispatch.startNanos - response.getWaitedNanos());
       dispatch.receiver.acceptResponse(response, queue.thread().getEventLoop());
     }
 

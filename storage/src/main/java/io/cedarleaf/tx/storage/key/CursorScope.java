@@ -35,10 +35,13 @@ public final class CursorScope {
     return new CursorScope("log", key);
   }
 
-  public static CursorScope ofScan(ScanRequest scan) {
+  public static CursorScope ofScan(ScanRequest scan, boolean listsAllKeys) {
     KeyRange range = KeyRange.of(ItemRange.of(scan));
     return new CursorScope(
-        31 * range.start().computeHash() + range.end().computeHash() + (scan.getReverse() ? 1 : 0));
+        31 * range.start().computeHash()
+            + range.end().computeHash()
+            + (scan.getReverse() ? 1 : 0)
+            + (listsAllKeys ? 2 : 0));
   }
 
   public static CursorScope ofBackup(int shard, long snapshot, boolean readsOutcomes) {

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadResult;
@@ -44,14 +45,19 @@ final class RangeScanner {
   private final ReadResult.Builder result;
   private int skippedCount;
 
-  RangeScanner(int group, View view, RecordReader reader, ScanRequest request) {
+  RangeScanner(
+      int group, View view, RecordReader reader, ScanRequest request, boolean listsAllKeys) {
     this.group = group;
     this.view = view;
     this.reader = reader;
     this.request = request;
     cursor = view.getCursor(Table.DATA);
     snapshot = request.getSnapshot();
-    result = ReadResult.newBuilder().setSnapshot(snapshot).setKeysOnly(request.getKeysOnly());
+    result =
+        ReadResult.newBuilder()
+            .setSnapshot(snapshot)
+            .setKeysOnly(request.getKeysOnly())
+            .setListsAllKeys(listsAllKeys);
   }
 
   Response scanPage() {
@@ -124,6 +130,7 @@ final class RangeScanner {
   /** Returns whether the content of a record consists of several rows. */
   private boolean needsCursor(RecordKey recordKey, byte @Nullable [] visibleRow) {
     return visibleRow != null
+        && isChanged(recordKey, visibleRow)
         && !request.getKeysOnly()
         && recordKey.getType(visibleRow) != RecordKey.VALUE
         && recordKey.getType(visibleRow) != RecordKey.TOMBSTONE;
@@ -138,16 +145,27 @@ final class RangeScanner {
   private boolean visitKey(RecordKey recordKey, byte @Nullable [] row, boolean isAtRow) {
     // mutation storage-scan-page-work: replace `++skippedCount` with `skippedCount`
     boolean fits =
-        (row == null || recordKey.getType(row) == RecordKey.TOMBSTONE)
+        row == null || !isListed(recordKey, row)
             ? ++skippedCount <= RecordReader.MAX_SKIPPED_KEY_COUNT
             : tryAddRecord(recordKey, row, isAtRow);
     if (!fits) {
       ByteString position =
           ByteString.copyFrom(Longs.toByteArray(snapshot))
               .concat(ByteString.copyFromUtf8(recordKey.decodeItem()));
-      result.setCursor(CursorScope.ofScan(request).encodeCursor(position));
+      result.setCursor(
+          CursorScope.ofScan(request, result.getListsAllKeys()).encodeCursor(position));
     }
     return fits;
+  }
+
+  private boolean isListed(RecordKey recordKey, byte[] row) {
+    return request.getChangedSince() == 0 || result.getListsAllKeys()
+        ? recordKey.getType(row) != RecordKey.TOMBSTONE
+        : isChanged(recordKey, row);
+  }
+
+  private boolean isChanged(RecordKey recordKey, byte[] row) {
+    return recordKey.getTimestamp(row) > request.getChangedSince();
   }
 
   private boolean tryAddRecord(RecordKey recordKey, byte[] row, boolean isAtRow) {
@@ -166,8 +184,11 @@ final class RangeScanner {
   private KeyRecord.Builder readRecord(RecordKey recordKey, byte[] row, boolean isAtRow) {
     Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
     reader.addResultBytes(Steps.getSizeBytes(key));
-    if (request.getKeysOnly()) {
-      return RecordReader.describeRow(key, recordKey, row);
+    if (recordKey.getType(row) == RecordKey.TOMBSTONE) {
+      return KeyRecord.newBuilder().setKey(key).setVersion(Versions.ofAbsentSince(snapshot));
+    }
+    if (request.getKeysOnly() || !isChanged(recordKey, row)) {
+      return RecordReader.describeRow(key, recordKey, row).setUnchanged(!isChanged(recordKey, row));
     }
     if (!isAtRow) {
       // The row is missing only if the snapshot has expired, which the caller then reports.

@@ -178,8 +178,8 @@ final class RecordReader {
     return Response.newBuilder().setReadResult(result).build();
   }
 
-  Response scanRecords(ScanRequest request) {
-    return new RangeScanner(group, view, this, request).scanPage();
+  Response scanRecords(ScanRequest request, boolean listsAllKeys) {
+    return new RangeScanner(group, view, this, request, listsAllKeys).scanPage();
   }
 
   long getResultBytes() {

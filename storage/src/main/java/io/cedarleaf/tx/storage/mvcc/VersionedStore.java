@@ -276,9 +276,13 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public void scanRecords(ScanRequest request, int timeoutMillis, Consumer<Response> callback) {
+  public void scanRecords(
+      ScanRequest request, boolean listsAllKeys, int timeoutMillis, Consumer<Response> callback) {
     loadResult(
-        /* isPoint= */ false, timeoutMillis, reader -> reader.scanRecords(request), callback);
+        /* isPoint= */ false,
+        timeoutMillis,
+        reader -> reader.scanRecords(request, listsAllKeys),
+        callback);
   }
 
   @Override

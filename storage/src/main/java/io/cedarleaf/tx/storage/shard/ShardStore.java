@@ -131,7 +131,13 @@ public interface ShardStore {
    * A scan cursor starts with the snapshot as 8 big-endian bytes, which the store writes and does
    * not check.
    */
-  void scanRecords(ScanRequest request, int timeoutMillis, Consumer<Response> callback);
+  default void scanRecords(ScanRequest request, int timeoutMillis, Consumer<Response> callback) {
+    scanRecords(request, /* listsAllKeys= */ false, timeoutMillis, callback);
+  }
+
+  /** See ReadResult.lists_all_keys. */
+  void scanRecords(
+      ScanRequest request, boolean listsAllKeys, int timeoutMillis, Consumer<Response> callback);
 
   void putFinalRecord(TransactionId id, FinalRecord finalRecord);
 

@@ -28,6 +28,7 @@ public final class ClientResponse {
 
   private final WireWriter writer = new WireWriter();
   private long requestId;
+  private long waitedNanos;
   private Request.BodyCase requestType = Request.BodyCase.BODY_NOT_SET;
   private int hintShard = NO_HINT;
   private int hintNodeId;
@@ -169,5 +170,14 @@ public final class ClientResponse {
   private int getOutcomeSize() {
     return computeVarintSize(Outcome.STATUS_FIELD_NUMBER, TransactionStatus.COMMITTED_VALUE)
         + computeVarintSize(Outcome.COMMIT_TIMESTAMP_FIELD_NUMBER, commitTimestamp);
+  }
+
+  /** Returns how long a watch has waited for a write, which is no part of its latency. */
+  public long getWaitedNanos() {
+    return waitedNanos;
+  }
+
+  void setWaitedNanos(long nanos) {
+    waitedNanos = nanos;
   }
 }

@@ -28,6 +28,7 @@ public final class Gateway {
   private final TimestampClient timestampClient;
   private final ReadSender readSender;
   private final Admission admission;
+  private final WatchTable watches;
   private final List<ClientRequest> requests = new ArrayList<>();
   private final ClientResponse reusedResponse = new ClientResponse();
 
@@ -40,6 +41,7 @@ public final class Gateway {
     this.rpcClient = rpcClient;
     this.timestampClient = timestampClient;
     this.readSender = new ReadSender(context, rpcClient, timestampClient);
+    this.watches = new WatchTable(context, rpcClient, this);
     this.admission = new Admission(context, rpcClient, this::startRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
@@ -73,7 +75,11 @@ public final class Gateway {
           Response.newBuilder().setClusterMap(map).addAllLeaders(rpcClient.listMovedLeaders()));
       return;
     }
-    admission.addRequest(new ClientRequest(context, this, request, sink));
+    if (Watch.isWatch(request)) {
+      watches.addWatch(request.decodeRequest(), sink);
+    } else {
+      admission.addRequest(new ClientRequest(context, this, request, sink));
+    }
   }
 
   private void answerAtOnce(RequestView request, ResponseSink sink, Response.Builder body) {
@@ -150,6 +156,7 @@ public final class Gateway {
   }
 
   public void finishTurn() {
+    watches.finishTurn();
     readSender.finishTurn();
   }
 
@@ -160,6 +167,7 @@ public final class Gateway {
   public void tick() {
     context.congestion.recordTick(context.getNowNanos());
     admission.tick();
+    watches.tick();
     if (!context.hasPassed(earliestDeadlineNanos)) {
       return;
     }

@@ -277,6 +277,7 @@ public final class ClaimTable {
       if (use.writtenKind != null) {
         use.key.applyWrite(use.writtenKind, use.delta, commitTimestamp);
         foldCounter(use.key);
+        leadership.recentWrites.recordWrite(use.key.key);
       }
     }
     if (!rangeChecks.isEmpty()) {

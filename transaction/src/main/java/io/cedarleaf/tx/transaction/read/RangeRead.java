@@ -1,11 +1,14 @@
 package io.cedarleaf.tx.transaction.read;
 
 import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.key.CursorScope;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.transaction.intent.RangeIndex;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.Messages;
 import org.jspecify.annotations.Nullable;
 
 /** A read of one page of a scan. */
@@ -25,7 +28,8 @@ final class RangeRead extends SnapshotRead {
 
   @Override
   @Nullable String findCursorError() {
-    if (!CursorScope.ofScan(scan).acceptsCursor(scan.getCursor())) {
+    if (!acceptsCursor(/* listsAllKeys= */ false)
+        && !(scan.getChangedSince() != 0 && acceptsCursor(/* listsAllKeys= */ true))) {
       return "cursor must come from a scan with the same partition, prefix, start, end and reverse";
     }
     if (scan.getFreshSnapshot()) {
@@ -36,6 +40,20 @@ final class RangeRead extends SnapshotRead {
         ? null
         : "snapshot is %d, but cursor continues a scan at snapshot %d; omit snapshot or pass that one"
             .formatted(getSnapshot(), cursorSnapshot);
+  }
+
+  private boolean acceptsCursor(boolean listsAllKeys) {
+    return CursorScope.ofScan(scan, listsAllKeys).acceptsCursor(scan.getCursor());
+  }
+
+  @Override
+  long getMinSnapshot() {
+    return isChangedSinceForeign() ? 0 : scan.getChangedSince();
+  }
+
+  @Override
+  String describeMinSnapshot() {
+    return "changed_since is the later timestamp";
   }
 
   @Override
@@ -53,9 +71,39 @@ final class RangeRead extends SnapshotRead {
 
   @Override
   void readRecords() {
-    ScanRequest request = scan.toBuilder().setSnapshot(getSnapshot()).build();
+    boolean listsAllKeys =
+        scan.getCursor().isEmpty() ? lacksDeletions() : acceptsCursor(/* listsAllKeys= */ true);
+    // Another cluster's timestamp says nothing about the versions here.
+    ScanRequest request =
+        scan.toBuilder().setSnapshot(getSnapshot()).setChangedSince(getMinSnapshot()).build();
     loadOnce(
-        callback -> leadership.store.scanRecords(request, getRemainingMillis(), callback),
-        this::sendResponse);
+        callback ->
+            leadership.store.scanRecords(request, listsAllKeys, getRemainingMillis(), callback),
+        response -> sendPage(response, listsAllKeys));
+  }
+
+  /** Garbage collection may have removed tombstones since the first page began. */
+  private void sendPage(Response response, boolean listsAllKeys) {
+    // mutation watch-tombstone-horizon: replace condition with `true`
+    if (listsAllKeys || !lacksDeletions()) {
+      sendResponse(response);
+    } else if (scan.getCursor().isEmpty()) {
+      readRecords();
+    } else {
+      sendResponse(
+          Messages.createRefusal(
+              RefusalCode.SNAPSHOT_EXPIRED,
+              "changed_since has expired since the first page; start again without cursor"));
+    }
+  }
+
+  private boolean lacksDeletions() {
+    return scan.getChangedSince() != 0
+        && (scan.getChangedSince() < leadership.state.getTombstoneHorizon()
+            || isChangedSinceForeign());
+  }
+
+  private boolean isChangedSinceForeign() {
+    return scan.getChangedSince() != 0 && leadership.isForeignSnapshot(scan.getChangedSince());
   }
 }

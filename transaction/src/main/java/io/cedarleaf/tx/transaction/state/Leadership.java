@@ -41,6 +41,7 @@ public final class Leadership {
   public final ProposalQueue proposals;
   public final StagingReservations stagingReservations;
   public final WaitCharges waitCharges;
+  public final RecentWrites recentWrites;
   public final HeadLoads headLoads = new HeadLoads(this);
 
   /** The newest entry that this object has applied whole, or 0. */
@@ -66,6 +67,7 @@ public final class Leadership {
     this.log = log;
     this.store = store;
     this.state = state;
+    this.recentWrites = new RecentWrites(context);
     this.proposals = new ProposalQueue(log);
     this.stagingReservations = new StagingReservations(context);
     this.waitCharges = new WaitCharges(context.environment.getMemoryBudget());

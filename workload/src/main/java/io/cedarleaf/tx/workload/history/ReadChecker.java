@@ -114,7 +114,7 @@ final class ReadChecker {
       String item = record.getKey().getItem();
       if (!ItemRange.of(request).containsKey(record.getKey())
           || !isAfter(request, item, previousItem)
-          || record.getKind() == RecordKind.ABSENT
+          || !isListedCorrectly(call, record)
           || items.size() == getPageSize(request.getLimit())) {
         findings.reportViolation(
             Anomaly.MALFORMED_RESPONSE, "out of range, order or limit", record, call);
@@ -161,11 +161,37 @@ final class ReadChecker {
             .filter(entry -> !items.contains(entry.getKey()))
             .filter(entry -> entry.getValue().isCertainAt(snapshot))
             .map(entry -> entry.getValue().getStateAt(snapshot))
-            .filter(state -> state.kind() != RecordKind.ABSENT)
+            .filter(state -> isListed(call, state))
             .findFirst()
             .ifPresent(
                 state ->
                     findings.reportViolation(Anomaly.PHANTOM, "a scan omitted a key", state, call));
+  }
+
+  /** Returns whether the scan of call must return a key that has state. */
+  private static boolean isListed(Call call, KeyState state) {
+    return listsOnlyChanges(call)
+        ? state.timestamp() > call.request().getScan().getChangedSince()
+        : state.kind() != RecordKind.ABSENT;
+  }
+
+  private static boolean listsOnlyChanges(Call call) {
+    return call.request().getScan().getChangedSince() != 0
+        && !call.response().getReadResult().getListsAllKeys();
+  }
+
+  private boolean isListedCorrectly(Call call, KeyRecord record) {
+    long changedSince = call.request().getScan().getChangedSince();
+    if (record.getKind() != RecordKind.ABSENT) {
+      return record.getVersion().getTimestamp() > changedSince
+          ? !record.getUnchanged()
+          : !listsOnlyChanges(call);
+    }
+    long snapshot = call.response().getReadResult().getSnapshot();
+    KeyTimeline timeline = model.getTimeline(record.getKey());
+    return listsOnlyChanges(call)
+        && (!timeline.isCertainAt(snapshot)
+            || timeline.getStateAt(snapshot).timestamp() > changedSince);
   }
 
   private void checkSnapshot(int historyIndex, Call call, long requested, boolean allowStale) {
@@ -207,7 +233,7 @@ final class ReadChecker {
       boolean committed = version <= snapshot && !timeline.getWritesAt(version).isEmpty();
       anomaly = committed ? Anomaly.MISSING_WRITE : Anomaly.DIRTY_READ;
     } else if (record.getKind() == state.kind()
-        && (call.request().getScan().getKeysOnly()
+        && (call.request().getScan().getKeysOnly() || record.getUnchanged()
             ? hasNoContent(record)
             : hasContent(record, state, entryLimit, before, after))) {
       return;

@@ -61,6 +61,22 @@ final class RandomReads {
     return readForwardPage(key, generator.drawPosition(key), 1);
   }
 
+  /** Lists the changes of a range since a recent or an expired timestamp. */
+  CompletableFuture<?> watchRange() {
+    return scanPage(
+        keySpace
+            .drawRange(random)
+            .createScan()
+            .setReverse(random.nextBoolean())
+            .setLimit(random.nextInt(4))
+            .setChangedSince(Math.max(1, drawOldSnapshot()))
+            .setWaitMillis(drawWaitMillis()));
+  }
+
+  private int drawWaitMillis() {
+    return random.nextBoolean() ? 0 : random.nextInt(200);
+  }
+
   private Key drawLogKey() {
     return switch (random.nextInt(3)) {
       case 0 -> keySpace.drawKey(random);
@@ -76,6 +92,7 @@ final class RandomReads {
             ReadRequest.newBuilder()
                 .addKeys(key)
                 .setAfter(after)
+                .setWaitMillis(drawWaitMillis())
                 .setEntryLimit(random.nextInt(1, 8))
                 .build())
         .thenCompose(
@@ -123,7 +140,9 @@ final class RandomReads {
                     : scanPage(
                         scan.setCursor(result.getCursor())
                             .setFreshSnapshot(
-                                scan.getSnapshot() == 0 && generator.drawPercent(30))));
+                                scan.getSnapshot() == 0
+                                    && scan.getChangedSince() == 0
+                                    && generator.drawPercent(30))));
   }
 
   /** Returns an earlier snapshot or commit timestamp, or the timestamp just below it. */

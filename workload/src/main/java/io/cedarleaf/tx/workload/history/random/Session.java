@@ -75,7 +75,7 @@ final class Session {
   }
 
   private CompletableFuture<?> startOperation() {
-    return switch (random.nextInt(23)) {
+    return switch (random.nextInt(24)) {
       case 0, 1, 2, 3, 4 -> drawStepsAfterRead().thenCompose(this::commitSteps);
       case 5 -> commitSteps(generator.drawSteps(generator.drawKeys()));
       case 6, 7, 8 -> commitSteps(generator.drawCommutingSteps());
@@ -91,6 +91,7 @@ final class Session {
                   generator.drawQuotaSteps(),
                   generator.drawQuotaSteps(),
                   generator.drawQuotaSteps()));
+      case 23 -> reads.watchRange();
       default -> reads.scanPages();
     };
   }

@@ -1,0 +1,222 @@
+package io.cedarleaf.tx.transaction.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.proto.WriteNotice;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watches of one event loop. It polls each watched shard for its writes, and repeats the reads
+ * of the written partitions. Every answer comes from an ordinary read, so a missed notice can only
+ * delay it. A waiting watch holds no admission credit.
+ */
+final class WatchTable {
+  /** Paces the reads after a change of leader, which outdates every watch of the shard. */
+  private static final int MAX_READS_PER_SHARD = 4;
+
+  private final ProtocolContext context;
+  private final ShardRpcClient rpcClient;
+  private final Gateway gateway;
+  private final Map<Integer, ShardWatches> watchesByShard = new LinkedHashMap<>();
+
+  /** The watches that are not answered yet. */
+  private final TreeSet<Watch> activeWatches = new TreeSet<>(Watch.DEADLINE_ORDER);
+
+  /** The gateway's own is in use while a read's response arrives. */
+  private final ClientResponse reusedResponse = new ClientResponse();
+
+  private final RequestView readView = new RequestView();
+  private long watchCount;
+
+  private final class ShardWatches {
+    final int shard;
+    final SetMultimap<Integer, Watch> watchesByPartitionHash = LinkedHashMultimap.create();
+
+    /** The outdated watches that have no read in progress. */
+    final SequencedSet<Watch> dueWatches = new LinkedHashSet<>();
+
+    /** null until the first poll is answered. */
+    @Nullable WriteNotice position;
+
+    int readCount;
+
+    ShardWatches(int shard) {
+      this.shard = shard;
+    }
+
+    void startPoll() {
+      var call =
+          Call.newBuilder()
+              .setPollWrites(requireNonNullElse(position, WriteNotice.getDefaultInstance()));
+      rpcClient.call(
+          shard, call.build(), () -> equals(watchesByShard.get(shard)), this::receiveNotice);
+    }
+
+    void receiveNotice(Reply reply) {
+      if (reply.hasResponse()) {
+        List.copyOf(watchesByPartitionHash.values())
+            .forEach(watch -> finishWatch(watch, reply.getResponse()));
+        return;
+      }
+      WriteNotice notice = reply.getWriteNotice();
+      if (position != null
+          && position.getEpoch() == notice.getEpoch()
+          && position.getWriteCount() + notice.getPartitionHashesCount()
+              == notice.getWriteCount()) {
+        new LinkedHashSet<>(notice.getPartitionHashesList())
+            .forEach(hash -> watchesByPartitionHash.get(hash).forEach(this::markOutdated));
+      } else {
+        // mutation watch-missed-notices: delete statement
+        watchesByPartitionHash.values().forEach(this::markOutdated);
+      }
+      position = notice.toBuilder().clearPartitionHashes().build();
+      startPoll();
+    }
+
+    void markOutdated(Watch watch) {
+      watch.isOutdated = true;
+      if (!watch.isReading) {
+        dueWatches.add(watch);
+      }
+    }
+
+    /** A write before the first position is in no notice, so the snapshot must follow it. */
+    void startReads() {
+      while (position != null && readCount < MAX_READS_PER_SHARD && !dueWatches.isEmpty()) {
+        Watch watch = dueWatches.removeFirst();
+        watch.isOutdated = false;
+        watch.isReading = true;
+        readCount++;
+        submitRead(watch);
+      }
+    }
+
+    void submitRead(Watch watch) {
+      gateway.submit(
+          readView.wrap(watch.request),
+          response -> {
+            Response decoded = response.decode();
+            context.deferTask(() -> finishRead(watch, decoded));
+          });
+    }
+
+    void finishRead(Watch watch, Response response) {
+      if (!activeWatches.contains(watch) || !watch.isEmptyResponse(response)) {
+        readCount--;
+        finishWatch(watch, response);
+        return;
+      }
+      watch.skipPage(response.getReadResult());
+      if (!response.getReadResult().getCursor().isEmpty()) {
+        submitRead(watch);
+        return;
+      }
+      readCount--;
+      watch.isReading = false;
+      if (watch.emptyResponse == null) {
+        activeWatches.remove(watch);
+        watch.waitStartNanos = context.getNowNanos();
+        watch.deadlineNanos = watch.waitEndNanos;
+        activeWatches.add(watch);
+      }
+      watch.emptyResponse = response;
+      // mutation watch-write-during-read: replace condition with `false`
+      if (watch.isOutdated) {
+        dueWatches.add(watch);
+      }
+    }
+  }
+
+  WatchTable(ProtocolContext context, ShardRpcClient rpcClient, Gateway gateway) {
+    this.context = context;
+    this.rpcClient = rpcClient;
+    this.gateway = gateway;
+  }
+
+  /** The request is charged to the memory budget until its response. */
+  void addWatch(Request request, ResponseSink sink) {
+    var watch =
+        new Watch(request, sink, context.getNowNanos() - sink.getQueuedNanos(), watchCount++);
+    NodeMemoryBudget budget = context.environment.getMemoryBudget();
+    if (budget.getFreeBytes() < budget.getLimitBytes() / 2) {
+      sendResponse(
+          watch,
+          Messages.createRefusal(
+              RefusalCode.OVERLOADED,
+              "a request with wait_millis needs half of the node's memory budget to be free"));
+      return;
+    }
+    int shard = context.shardMap.getShard(watch.partition);
+    ShardWatches watches = watchesByShard.get(shard);
+    if (watches == null) {
+      watches = new ShardWatches(shard);
+      watchesByShard.put(shard, watches);
+      watches.startPoll();
+    }
+    activeWatches.add(watch);
+    watches.watchesByPartitionHash.put(watch.partitionHash, watch);
+    watches.markOutdated(watch);
+  }
+
+  void finishTurn() {
+    if (!watchesByShard.isEmpty()) {
+      watchesByShard.values().forEach(ShardWatches::startReads);
+    }
+  }
+
+  void tick() {
+    while (!activeWatches.isEmpty() && context.hasPassed(activeWatches.first().deadlineNanos)) {
+      Watch watch = activeWatches.first();
+      finishWatch(
+          watch,
+          watch.emptyResponse != null
+              ? watch.emptyResponse
+              : Messages.createRefusal(
+                  RefusalCode.UNAVAILABLE,
+                  "the request timed out before its first read was answered"
+                      + context.describeDataLoss()));
+    }
+  }
+
+  private void finishWatch(Watch watch, Response response) {
+    if (!activeWatches.remove(watch)) {
+      return;
+    }
+    ShardWatches watches =
+        requireNonNull(watchesByShard.get(context.shardMap.getShard(watch.partition)));
+    watches.watchesByPartitionHash.remove(watch.partitionHash, watch);
+    watches.dueWatches.remove(watch);
+    if (watches.watchesByPartitionHash.isEmpty()) {
+      watchesByShard.remove(watches.shard);
+    }
+    sendResponse(watch, response);
+  }
+
+  private void sendResponse(Watch watch, Response response) {
+    reusedResponse
+        .reset(watch.request.getRequestId(), watch.request.getBodyCase())
+        .setMessage(response);
+    reusedResponse.setWaitedNanos(
+        watch.emptyResponse == null ? 0 : context.getNowNanos() - watch.waitStartNanos);
+    gateway.sendResponse(watch.sink, reusedResponse);
+  }
+}

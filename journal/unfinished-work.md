@@ -3,7 +3,6 @@
 | Work | To continue | Missing |
 |---|---|---|
 | One recovery protocol with generations, `cluster recover`, and their journal entries (L45, H88) | Revert `5f22ca0d` | The export of a diverged replica, mutants of the new rules, lint, the whole suite and an independent test. Its first version discarded a commit of an unlisted node in Raft's seed 1700; the fix has had no second reader |
-| Watches | `FAILED` | Lint, the whole suite and the load test |
 
 The rules for transactions after a data loss, and the schema of `Recover`, are in the product, but nothing triggers them without the protocol.
 

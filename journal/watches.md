@@ -23,3 +23,7 @@ Tombstones last about a minute, and a phone is usually offline for longer. `SNAP
 ## Clients
 
 Both clients infer a dead or isolated node from silence. For a watch, those timers now start at the end of the wait, while probes still detect a dead node at once. A resend carries only the remaining wait. A node that is cut off from its peers during the wait answers with the empty page that it read before, so such a watcher is up to 30 s late.
+
+## A missed deletion
+
+The first version's reverse scan used the point read's seek for a key with more than three rows, and that seek reports a tombstone as no row. So a reverse watch missed the deletion of a key that had been edited a few times. Reading found it, before any seed had run.

@@ -50,6 +50,18 @@ class WatchTest extends Scenario {
   }
 
   @Test
+  void reverseScanListsDeletionOfKeyWithManyVersions() {
+    for (int count = 0; count < 5; count++) {
+      commit(HOME, put(FIRST, NEW, ANY));
+    }
+    commit(HOME, delete(FIRST, ANY));
+
+    assertThat(startScan(createWatch().setReverse(true)).awaitRead().getRecordsList())
+        .map(KeyRecord::getKey, KeyRecord::getKind)
+        .containsExactly(tuple(FIRST, RecordKind.ABSENT));
+  }
+
+  @Test
   void waitsBeyondTimeoutForWriteInRange() {
     PendingResponse watch = startScan(createWatch().setStart("c"));
     commit(PARTICIPANT, put(FIRST, NEW, ANY));

@@ -89,6 +89,27 @@ class ImportExportTest {
   }
 
   @Test
+  void logThatWasTrimmedToEmptySurvivesExportAndImport() throws IOException {
+    runOn(cluster, "append", "trimmed", "--value", "x").parseJson();
+    runOn(cluster, "trim", "trimmed", "--keep-newest", "0").parseJson();
+    Path export = directory.resolve("trimmed.jsonl");
+    runOn(cluster, "export", export).parseJson();
+    List<String> lines =
+        Files.readAllLines(export).stream().filter(line -> line.contains("\"trimmed\"")).toList();
+    assertThat(lines).singleElement().asString().contains("\"entries\":[]");
+
+    Path file = writeFile(lines.getFirst().replace("trimmed", "copy"));
+    assertCounts(runOn(cluster, "import", file), 1, 0, 0);
+    assertCounts(runOn(cluster, "import", file), 0, 1, 0);
+    runOn(cluster, "append", "copy", "--value", "y").parseJson();
+    assertCounts(runOn(cluster, "import", file, "--if-different=overwrite"), 1, 0, 0);
+
+    JsonNode copy = runOn(cluster, "get", "copy").parseJson().at("/records/0");
+    assertThat(copy.get("kind").asString()).isEqualTo("log");
+    assertThat(copy.get("entries")).isEmpty();
+  }
+
+  @Test
   void differentContentIsReplacedOnlyOnRequest() throws IOException {
     runOn(cluster, "add", "different", "--delta", "1").parseJson();
     Path file =

@@ -1,10 +1,9 @@
 package io.cedarleaf.tx.storage.mvcc;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
@@ -117,7 +116,7 @@ final class RangeScanner {
           (row != null && recordKey.containsRow(row)) || needsCursor(recordKey, visibleRow);
       if (!visitKey(
           recordKey,
-          needsSeek ? reader.seekSnapshot(recordKey, snapshot) : visibleRow,
+          needsSeek ? reader.seekVersion(recordKey, snapshot) : visibleRow,
           /* isAtRow= */ needsSeek)) {
         return;
       }
@@ -191,8 +190,14 @@ final class RangeScanner {
       return RecordReader.describeRow(key, recordKey, row).setUnchanged(!isChanged(recordKey, row));
     }
     if (!isAtRow) {
-      // The row is missing only if the snapshot has expired, which the caller then reports.
-      byte[] value = requireNonNullElse(view.getValue(Table.DATA, row), new byte[0]);
+      // Unlike the cursor, a lookup sees later deletions of rows.
+      byte[] value = view.getValue(Table.DATA, row);
+      // mutation scan-missing-row: replace statement with `value = value == null ? new byte[0] :
+      // value;`
+      if (value == null) {
+        throw new InvalidRequestException(
+            RefusalCode.UNAVAILABLE, "a row was removed during the scan; send the scan again");
+      }
       reader.addResultBytes(value.length);
       return RecordReader.describeRow(key, recordKey, row)
           .setValue(UnsafeByteOperations.unsafeWrap(value));

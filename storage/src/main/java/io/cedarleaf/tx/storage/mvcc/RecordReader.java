@@ -201,9 +201,14 @@ final class RecordReader {
     return getCursor().seek(recordKey.createEnd());
   }
 
-  /** Moves to the newest row at or below snapshot. Returns null if the key is absent there. */
-  byte @Nullable [] seekSnapshot(RecordKey recordKey, long snapshot) {
-    byte[] row = filterRow(recordKey, getCursor().seek(recordKey.createBound(snapshot)));
+  /** Moves to the newest row at or below snapshot, which may be a tombstone, or returns null. */
+  byte @Nullable [] seekVersion(RecordKey recordKey, long snapshot) {
+    return filterRow(recordKey, getCursor().seek(recordKey.createBound(snapshot)));
+  }
+
+  /** Like seekVersion, but returns null for a tombstone. */
+  private byte @Nullable [] seekSnapshot(RecordKey recordKey, long snapshot) {
+    byte[] row = seekVersion(recordKey, snapshot);
     return row == null || recordKey.getType(row) == RecordKey.TOMBSTONE ? null : row;
   }
 

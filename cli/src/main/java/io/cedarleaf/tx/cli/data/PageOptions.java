@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.data;
 
+import io.cedarleaf.tx.cli.common.DurationConverter;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.server.json.JsonRequests;
@@ -24,7 +25,7 @@ final class PageOptions {
   private String cursor = "";
 
   @Option(
-      names = "--wait",
+      names = "--wait", converter = DurationConverter.class,
       paramLabel = "DURATION",
       showDefaultValue = Visibility.NEVER,
       description = "With --after or --changed-since: wait this long for a write, at most 30s.")

@@ -244,7 +244,7 @@ final class ReadChecker {
   }
 
   private static boolean hasNoContent(KeyRecord record) {
-    return record.toBuilder().clearKey().clearKind().clearVersion().getAllFields().isEmpty();
+    return record.toBuilder().clearKey().clearKind().clearVersion().clearUnchanged().getAllFields().isEmpty();
   }
 
   private static boolean hasContent(

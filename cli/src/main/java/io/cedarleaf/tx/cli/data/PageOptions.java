@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.cli.data;
 
-import io.cedarleaf.tx.cli.common.DurationConverter;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.cli.common.DurationConverter;
 import io.cedarleaf.tx.server.json.JsonRequests;
 import java.time.Duration;
 import picocli.CommandLine.Help.Visibility;
@@ -25,7 +25,8 @@ final class PageOptions {
   private String cursor = "";
 
   @Option(
-      names = "--wait", converter = DurationConverter.class,
+      names = "--wait",
+      converter = DurationConverter.class,
       paramLabel = "DURATION",
       showDefaultValue = Visibility.NEVER,
       description = "With --after or --changed-since: wait this long for a write, at most 30s.")

@@ -144,7 +144,7 @@ final class RangeScanner {
   private boolean visitKey(RecordKey recordKey, byte @Nullable [] row, boolean isAtRow) {
     // mutation storage-scan-page-work: replace `++skippedCount` with `skippedCount`
     boolean fits =
-        row == null || !isListed(recordKey, row)
+        (row == null || !isListed(recordKey, row))
             ? ++skippedCount <= RecordReader.MAX_SKIPPED_KEY_COUNT
             : tryAddRecord(recordKey, row, isAtRow);
     if (!fits) {
@@ -158,7 +158,7 @@ final class RangeScanner {
   }
 
   private boolean isListed(RecordKey recordKey, byte[] row) {
-    return request.getChangedSince() == 0 || result.getListsAllKeys()
+    return (request.getChangedSince() == 0 || result.getListsAllKeys())
         ? recordKey.getType(row) != RecordKey.TOMBSTONE
         : isChanged(recordKey, row);
   }

@@ -233,7 +233,7 @@ final class ReadChecker {
       boolean committed = version <= snapshot && !timeline.getWritesAt(version).isEmpty();
       anomaly = committed ? Anomaly.MISSING_WRITE : Anomaly.DIRTY_READ;
     } else if (record.getKind() == state.kind()
-        && (call.request().getScan().getKeysOnly() || record.getUnchanged()
+        && ((call.request().getScan().getKeysOnly() || record.getUnchanged())
             ? hasNoContent(record)
             : hasContent(record, state, entryLimit, before, after))) {
       return;
@@ -244,7 +244,13 @@ final class ReadChecker {
   }
 
   private static boolean hasNoContent(KeyRecord record) {
-    return record.toBuilder().clearKey().clearKind().clearVersion().clearUnchanged().getAllFields().isEmpty();
+    return record.toBuilder()
+        .clearKey()
+        .clearKind()
+        .clearVersion()
+        .clearUnchanged()
+        .getAllFields()
+        .isEmpty();
   }
 
   private static boolean hasContent(

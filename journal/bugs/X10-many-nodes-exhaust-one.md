@@ -39,5 +39,7 @@ which include staged values. The commit gets `OVERLOADED` through the path of `D
 
 **Cost.** Concurrent large commits get `OVERLOADED` sooner. The intents of a dead home caused [H62](H62-stalled-intents-fill-quota.md).
 
-**Open.** A follower must apply every entry, so it holds up to 64 MiB for each loop that leads one of its shards. A report to the leaders would come too late
-for a burst; a bound needs intents whose values stay on disk. `FollowerIntentTest` is the expected failure.
+## The intents of followers
+
+A follower must apply every entry, so it held up to 64 MiB for each loop that led one of its shards. A report to the leaders would come too late for a burst.
+Replicas now [evict large intents](../intent-eviction.md). `FollowerIntentTest` was the expected failure.

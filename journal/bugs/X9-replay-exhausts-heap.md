@@ -29,4 +29,6 @@ Flushing at a clean stop was rejected: a kill has the same replay. Keeping only 
 
 **Tests.** `EntryMemoryTest#replayHoldsFewEntries` samples the entries in memory before each simulated task, with all sizes divided by 256. It fails with the patches `memory-replay-fetches` and `memory-replay-results`. `FetchTest` covers the rules above. `replayHoldsFewIntents` and `returningNodeHoldsFewIntents` fail with `memory-replay-intents` and `memory-catch-up-intents`.
 
+[Evicting intents](../intent-eviction.md) has since replaced `CatchUpIntentLimit`.
+
 **Cost.** Entries of 16 MiB are replayed one at a time per loop. A follower that awaits the resolution of large intents delays the other followers of its loop. No format changes.

@@ -53,15 +53,12 @@ final class Applier {
         .build();
   }
 
-  /** See {@link RaftReplica#getNextCachedBytes}. */
-  int getNextCachedBytes() {
-    return hasUnappliedEntry() && appliedIndex >= log.getLastEvictedIndex()
-        ? log.getCachedEntry(appliedIndex + 1).getSizeBytes()
-        : 0;
+  @Nullable LogEntry peekEntry() {
+    return hasUnappliedEntry() ? reader.peekEntry(appliedIndex + 1) : null;
   }
 
   @Nullable LogEntry pollEntry() {
-    LogEntry entry = hasUnappliedEntry() ? reader.peekEntry(appliedIndex + 1) : null;
+    LogEntry entry = peekEntry();
     if (entry != null) {
       // mutation raft-entry-checksum-applied: delete statement
       log.verifyEntry(entry);

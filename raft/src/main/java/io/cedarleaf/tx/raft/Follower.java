@@ -15,7 +15,6 @@ final class Follower {
   // The log in memory equals the leader's up to this index.
   private long matchIndex;
   private long acknowledgedIndex;
-  private long leaderCommitIndex;
   private long round;
   private long epoch;
   private @Nullable LogPosition rejectionHint;
@@ -32,14 +31,8 @@ final class Follower {
     return term;
   }
 
-  long getLeaderCommitIndex() {
-    // mutation memory-catch-up-intents: replace `leaderCommitIndex` with `0`
-    return leaderCommitIndex;
-  }
-
   void handleAppend(RaftMessage message) {
     AppendRequestDecoder request = message.getAppendRequest();
-    leaderCommitIndex = Math.max(leaderCommitIndex, request.commitIndex());
     boolean isNewRound = request.round() > round;
     AppendRequestDecoder.EntriesDecoder entries = request.entries();
     responseDue |= entries.count() == 0;

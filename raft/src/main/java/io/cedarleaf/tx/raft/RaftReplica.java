@@ -294,19 +294,9 @@ public final class RaftReplica {
     return applier.pollEntry();
   }
 
-  /** Returns the size of the next committed entry, or 0 if there is none or it needs a fetch. */
-  public int getNextCachedBytes() {
-    return applier.getNextCachedBytes();
-  }
-
-  /**
-   * Returns whether this replica, or a leader that it hears from, has committed further entries.
-   */
-  public boolean isBehind() {
-    // mutation memory-silent-leader: delete `&& getLeaderId() != Memberships.NO_NODE`
-    boolean hasLeader = follower != null && getLeaderId() != Memberships.NO_NODE;
-    return getAppliedIndex() < getCommitIndex()
-        || (hasLeader && getAppliedIndex() < verifyNotNull(follower).getLeaderCommitIndex());
+  /** Returns what {@link #pollCommittedEntry} would, but has not verified its checksum. */
+  public @Nullable LogEntry peekCommittedEntry() {
+    return applier.peekEntry();
   }
 
   /** Returns the position of the last polled entry, to be stored with a checkpoint. */

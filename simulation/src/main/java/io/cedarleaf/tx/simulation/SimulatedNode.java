@@ -384,6 +384,13 @@ public final class SimulatedNode {
             .toList();
   }
 
+  /** Returns the size of the large intents in this node's memory. */
+  long getIntentBytes() {
+    return process == null
+        ? 0
+        : process.getLoops().stream().mapToLong(NodeLoop::getIntentBytes).sum();
+  }
+
   /** Returns the size of the log entries in this node's memory. */
   long getEntryBytes() {
     return process == null

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
@@ -14,12 +15,15 @@ import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.state.IntentTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.state.ShardState;
 import io.cedarleaf.tx.transaction.state.StagingReservations;
 import io.cedarleaf.tx.transaction.state.UnresolvedTransactions;
 import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.agrona.DirectBuffer;
@@ -78,7 +82,9 @@ final class Shard implements GroupReplica {
 
   @Override
   public void restore(Runnable callback) {
+    // mutation intent-eviction-restore: replace `IntentTable.evictStoredRow(row)` with `row`
     store.loadStateRows(
+        row -> Optional.of(IntentTable.evictStoredRow(row)),
         rows -> {
           state.restore(rows);
           callback.run();
@@ -156,7 +162,22 @@ final class Shard implements GroupReplica {
 
   @Override
   public long getIntentBytes() {
-    return state.validatedIntents.getSizeBytes();
+    return state.validatedIntents.getEvictableBytes();
+  }
+
+  @Override
+  public void evictIntents() {
+    state.validatedIntents.evictIntents();
+  }
+
+  @Override
+  public List<ByteString> findEvictedIntents(DirectBuffer entry) {
+    return state.validatedIntents.findEvictedIntents(entry);
+  }
+
+  @Override
+  public void loadIntents(List<ByteString> keys, Runnable callback) {
+    state.validatedIntents.loadIntents(keys, callback);
   }
 
   @Override

@@ -131,9 +131,13 @@ final class ShardLeader {
   /** oracleTimestamp exceeds every timestamp that an earlier leader has read or committed. */
   private void startServing(long oracleTimestamp) {
     leadership.raiseFloor(oracleTimestamp);
-    serving = true;
-    leadership.state.validatedIntents.forEachIntent(this::inheritIntent);
-    resolver.resumeResolutions();
+    leadership.state.validatedIntents.loadClaims(
+        leadership::isActive,
+        this::inheritIntent,
+        () -> {
+          serving = true;
+          resolver.resumeResolutions();
+        });
   }
 
   private void inheritIntent(long logIndex, ValidateCommandDecoder stored, EffectList effects) {
@@ -145,7 +149,8 @@ final class ShardLeader {
             stored.attemptSequence(),
             stored.priority(),
             stored.minCommitTimestamp(),
-            effects);
+            effects,
+            stored.effectsLength());
     intent.onApplied(logIndex);
     validator.settler.settleIntent(intent);
   }

@@ -173,6 +173,7 @@ final class TestGroup {
     replica.appliedIndex++;
     if (!entry.isEmpty()) {
       var buffer = new UnsafeBuffer(entry.toByteArray());
+      replica.loadEvictedIntents(buffer);
       replica.stateMachine.applyEntry(replica.appliedIndex, buffer, 0, entry.size(), 0);
       // A state machine must not refer to the entry after the call.
       buffer.setMemory(0, entry.size(), (byte) 0x55);

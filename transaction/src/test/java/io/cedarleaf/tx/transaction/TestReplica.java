@@ -29,6 +29,7 @@ final class TestReplica implements ReplicatedLog {
   long term;
   int leaderId = -1;
   int appliedIndex;
+  int maxLoadedIntentCount;
   boolean recovering;
   boolean majorityContact = true;
 
@@ -86,6 +87,15 @@ final class TestReplica implements ReplicatedLog {
   void restoreCheckpoint() {
     stateMachine.restore(() -> {});
     node.runTasks();
+  }
+
+  void loadEvictedIntents(DirectBuffer entry) {
+    List<ByteString> keys = stateMachine.findEvictedIntents(entry);
+    if (!keys.isEmpty()) {
+      maxLoadedIntentCount = Math.max(maxLoadedIntentCount, keys.size());
+      stateMachine.loadIntents(keys, () -> {});
+      node.runTasks();
+    }
   }
 
   ReplicaStatus getStatus() {

@@ -37,7 +37,7 @@ import io.cedarleaf.tx.server.loop.placement.HealthMonitor;
 import io.cedarleaf.tx.server.loop.placement.LeaderAnnouncer;
 import io.cedarleaf.tx.server.loop.placement.LeaderBalancer;
 import io.cedarleaf.tx.server.loop.placement.MoveExecutor;
-import io.cedarleaf.tx.server.loop.replica.CatchUpIntentLimit;
+import io.cedarleaf.tx.server.loop.replica.IntentMemory;
 import io.cedarleaf.tx.server.loop.replica.RaftComponent;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.loop.replica.ReplicaScheduler;
@@ -96,7 +96,7 @@ public final class NodeLoop implements AutoCloseable {
   private final RecoveryHandler recoveries;
   private final FrameRouter router;
   private final RequestInbox inbox;
-  private final CatchUpIntentLimit intentLimit;
+  private final IntentMemory intentMemory;
   private final MembershipComponent membership;
   private final List<LoopComponent> components;
   private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
@@ -161,7 +161,7 @@ public final class NodeLoop implements AutoCloseable {
             context, environment, frameBatcher, localFrames, disk.getMarks());
     mapAgent = new MapAgent(membershipEnvironment, map);
     var moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
-    intentLimit = new CatchUpIntentLimit(options.raft());
+    intentMemory = new IntentMemory(options.raft());
     replicaSet =
         new ReplicaSet(context, disk, snapshotReceiver, new ReplicaHost(), replicasByGroup);
     recoveries = new RecoveryHandler(context, replicaSet, replicasByGroup);
@@ -298,6 +298,11 @@ public final class NodeLoop implements AutoCloseable {
   public long getEntryBytes() {
     return context.getEntryMemory().getReadingBytes()
         + replicasByGroup.values().stream().mapToLong(each -> each.getRaft().getEntryBytes()).sum();
+  }
+
+  /** Returns the size of the large intents in memory. */
+  public long getIntentBytes() {
+    return intentMemory.getTotalBytes();
   }
 
   public int countShardsAwaitingSpace() {
@@ -459,8 +464,8 @@ public final class NodeLoop implements AutoCloseable {
     }
 
     @Override
-    public CatchUpIntentLimit getIntentLimit() {
-      return intentLimit;
+    public IntentMemory getIntentMemory() {
+      return intentMemory;
     }
 
     @Override

@@ -99,7 +99,7 @@ public final class LostValueTable {
           try {
             if (search.hasMissingRows()) {
               var reader = new MetadataReader(groupKeys, view);
-              reader.readStateRows().forEach(row -> stateRowSearch.accept(row, search));
+              reader.forEachStateRow(row -> stateRowSearch.accept(row, search));
               for (TransactionId id : search.getStagedTransactionIds()) {
                 reader
                     .readStagedSteps(id, (_, _) -> true, _ -> {})

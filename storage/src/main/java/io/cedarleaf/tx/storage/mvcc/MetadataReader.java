@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Reads the rows of one group that are not user data: its protocol state and final records. */
@@ -75,12 +76,21 @@ record MetadataReader(GroupKeys keys, View view) {
     return aborts;
   }
 
-  List<StateRow> readStateRows() {
-    var rows = new ArrayList<StateRow>();
+  void forEachStateRow(Consumer<StateRow> action) {
     Cursor cursor = view.getCursor(Table.METADATA);
     byte[] firstKey = keys.createStateKey(0, ByteString.EMPTY);
     for (byte[] key = cursor.seek(firstKey); key != null; key = cursor.next()) {
-      rows.add(GroupKeys.decodeStateRow(key, unsafeWrap(cursor.getValue())));
+      action.accept(GroupKeys.decodeStateRow(key, unsafeWrap(cursor.getValue())));
+    }
+  }
+
+  List<StateRow> readStateRows(int table, List<ByteString> rowKeys) {
+    var rows = new ArrayList<StateRow>();
+    for (ByteString rowKey : rowKeys) {
+      byte[] value = view.getValue(Table.METADATA, keys.createStateKey(table, rowKey));
+      if (value != null) {
+        rows.add(new StateRow(table, rowKey, unsafeWrap(value)));
+      }
     }
     return rows;
   }

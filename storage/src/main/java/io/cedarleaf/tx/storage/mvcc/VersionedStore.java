@@ -54,6 +54,7 @@ import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -403,8 +404,22 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public void loadStateRows(Consumer<List<StateRow>> callback) {
-    loadRange(view -> new MetadataReader(keys, view).readStateRows(), callback);
+  public void loadStateRows(
+      Function<StateRow, Optional<StateRow>> mapper, Consumer<List<StateRow>> callback) {
+    loadRange(
+        view -> {
+          List<StateRow> rows = new ArrayList<>();
+          new MetadataReader(keys, view)
+              .forEachStateRow(row -> mapper.apply(row).ifPresent(rows::add));
+          return rows;
+        },
+        callback);
+  }
+
+  @Override
+  public void loadStateRows(
+      int table, List<ByteString> rowKeys, Consumer<List<StateRow>> callback) {
+    loadPoint(view -> new MetadataReader(keys, view).readStateRows(table, rowKeys), callback);
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +194,16 @@ public interface ShardStore {
 
   void deleteStateRow(int table, ByteString key);
 
-  void loadStateRows(Consumer<List<StateRow>> callback);
+  default void loadStateRows(Consumer<List<StateRow>> callback) {
+    loadStateRows(Optional::of, callback);
+  }
+
+  /** mapper shortens or omits each row on another thread, before the next row is read. */
+  void loadStateRows(
+      Function<StateRow, Optional<StateRow>> mapper, Consumer<List<StateRow>> callback);
+
+  /** Loads the rows of table that exist at keys, in the same order. */
+  void loadStateRows(int table, List<ByteString> keys, Consumer<List<StateRow>> callback);
 
   /**
    * Permits the removal of whatever no read at or above horizon needs, except for a key's newest

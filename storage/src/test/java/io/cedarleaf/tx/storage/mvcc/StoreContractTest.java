@@ -157,7 +157,8 @@ abstract class StoreContractTest {
     checkSnapshot(200);
     assertThat(restartStore()).isEqualTo(200);
     checkSnapshot(200);
-    assertThat(environment.awaitResult(store::loadStateRows)).containsExactly(stateRow);
+    assertThat(environment.<List<StateRow>>awaitResult(store::loadStateRows))
+        .containsExactly(stateRow);
     assertThat(loadFinalRecord(store, ID)).isEmpty();
     for (int group = 0; group <= 2; group++) {
       assertThat(loadFinalRecord(loopStore.openReplica(group), createId(0, group)))

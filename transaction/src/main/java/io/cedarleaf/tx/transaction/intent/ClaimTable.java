@@ -135,7 +135,11 @@ public final class ClaimTable {
     rangeClaims.addRange(claim, range);
   }
 
-  /** Adds a validated intent, and reads effects to their end. Calls must be in log order. */
+  /**
+   * Adds a validated intent, and reads effects to their end. Calls must be in log order.
+   *
+   * @param sizeBytes the length of the effects with their values, which effects may lack
+   */
   public Intent addIntent(
       long idHigh,
       long idLow,
@@ -143,7 +147,8 @@ public final class ClaimTable {
       long attemptSequence,
       long priority,
       long minCommitTimestamp,
-      EffectList effects) {
+      EffectList effects,
+      int sizeBytes) {
     int home = leadership.context.getHomeShard(idHigh, idLow);
     long nowNanos = leadership.context.getNowNanos();
     var intent =
@@ -163,7 +168,7 @@ public final class ClaimTable {
         idLow);
     linkIntents(home, newestIntents[home], intent);
     newestIntents[home] = intent;
-    intent.sizeBytes = effects.getLength();
+    intent.sizeBytes = sizeBytes;
     intentBytes += intent.sizeBytes;
     addEffects(intent, effects);
     intent.hasDeletion = effects.hasDeletion();

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.transaction.sbe.SettleCallEncoder;
 import io.cedarleaf.tx.transaction.sbe.SettleCallEncoder.QueriesEncoder;
 import io.cedarleaf.tx.transaction.sbe.SettledReplyDecoder;
 import io.cedarleaf.tx.transaction.sbe.SettledReplyDecoder.ResultsDecoder;
+import io.cedarleaf.tx.transaction.state.IntentTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayDeque;
@@ -333,6 +334,10 @@ public final class Settler {
             intent.logIndex,
             commitTimestamp,
             isFinal);
+    if (intent.sizeBytes > IntentTable.MAX_SMALL_BYTES) {
+      // mutation intent-eviction-entry-size: delete statement
+      leadership.proposals.addLoadedBytes(intent.sizeBytes);
+    }
     resolvingIntents.add(intent);
     // mutation transaction-wait-for-resolution: insert `if (commitTimestamp == 0) {
     // claims.releaseClaim(intent); }`

@@ -93,7 +93,14 @@ public final class Participant {
       long minTimestamp = leadership.getFloor() + 1;
       Intent intent =
           validator.claims.addIntent(
-              idHigh, idLow, attemptTerm, attemptSequence, priority, minTimestamp, effects);
+              idHigh,
+              idLow,
+              attemptTerm,
+              attemptSequence,
+              priority,
+              minTimestamp,
+              effects,
+              effects.getLength());
       intent.unreported = true;
       leadership
           .proposals

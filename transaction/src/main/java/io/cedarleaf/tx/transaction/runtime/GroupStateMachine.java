@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +40,22 @@ public interface GroupStateMachine {
     return true;
   }
 
-  /** Returns the size of the applied data that stays in memory until later entries resolve it. */
+  /** Returns the size of the intents in memory that {@link #evictIntents} would free. */
   default long getIntentBytes() {
     return 0;
+  }
+
+  /** Leaves the large intents to the store. Must directly follow a checkpoint. */
+  default void evictIntents() {}
+
+  /** Returns the keys of the evicted intents that must be loaded before entry is applied. */
+  default List<ByteString> findEvictedIntents(DirectBuffer entry) {
+    return List.of();
+  }
+
+  /** Loads a result of findEvictedIntents. No entry may be applied before callback. */
+  default void loadIntents(List<ByteString> keys, Runnable callback) {
+    callback.run();
   }
 
   /** Sets serving, restoring, and the intent and transaction counts. */

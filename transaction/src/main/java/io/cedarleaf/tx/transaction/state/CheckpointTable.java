@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
+import static com.google.common.base.Verify.verifyNotNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -70,6 +72,15 @@ public final class CheckpointTable<V> {
     return value != null ? value : removeWrittenRow(idHigh, idLow);
   }
 
+  /** Replaces a row that the store holds, without a write. Returns the replaced value. */
+  V replaceWrittenRow(long idHigh, long idLow, V value) {
+    return verifyNotNull(
+        writtenRows.put(idHigh, idLow, value),
+        "no checkpoint has the row with idHigh=%s and idLow=%s",
+        idHigh,
+        idLow);
+  }
+
   private @Nullable V removeWrittenRow(long idHigh, long idLow) {
     V value = writtenRows.remove(idHigh, idLow);
     if (value != null) {
@@ -94,7 +105,7 @@ public final class CheckpointTable<V> {
     unwrittenRows.clear();
   }
 
-  private static ByteString encodeKey(long idHigh, long idLow) {
+  static ByteString encodeKey(long idHigh, long idLow) {
     return TransactionIds.createId(idHigh, idLow).toByteString();
   }
 

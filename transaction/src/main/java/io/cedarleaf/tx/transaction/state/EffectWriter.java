@@ -85,6 +85,15 @@ public final class EffectWriter extends AppendBuffer {
     finishEffect(buffer, 0, 0);
   }
 
+  /** Copies the current effect of source. That of a value or a log entry becomes empty. */
+  void writeWithoutValue(EffectList source) {
+    EffectType type = source.getType();
+    beginEffect(type, source.getKey(), source.getOperand());
+    ValueSlice value = source.wrapValue(ValueSlice.NO_LOG_POSITION);
+    boolean isUserData = type == EffectType.VALUE || type == EffectType.LOG_ENTRY;
+    finishEffect(value.getBuffer(), value.getOffset(), isUserData ? 0 : value.getLength());
+  }
+
   private void beginEffect(EffectType type, EncodedKey key, long operand) {
     encoder.wrap(buffer, length).operand(operand).effectType(type).previousKind((byte) 0);
     encoder.putKey(key.getBuffer(), key.getOffset(), key.getLength());

@@ -11,24 +11,36 @@ import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.ResolveCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
-/** A shard's validated intents. Each is a copy of its command, in a pooled buffer. */
+/**
+ * A shard's validated intents. Each is an {@link IntentRow} in a pooled buffer.
+ *
+ * <p>A large intent that a checkpoint has written can be evicted, which leaves a stub. It must be
+ * loaded before the entry that commits it is applied.
+ */
 public final class IntentTable {
-  private static final int STATE_TABLE = 8;
+  /** An intent with more bytes of effects is large. */
+  public static final int MAX_SMALL_BYTES = 4 << 10;
+
+  static final int STATE_TABLE = 8;
 
   /** The log position of the effects is local to this process, so no checkpoint includes it. */
   private static final int LOG_POSITION_OFFSET = 0;
 
-  private static final int LOG_INDEX_OFFSET = LOG_POSITION_OFFSET + Long.BYTES;
-  private static final int COMMAND_OFFSET = LOG_INDEX_OFFSET + Long.BYTES;
-  private static final int EFFECTS_OFFSET =
-      COMMAND_OFFSET
-          + ValidateCommandDecoder.BLOCK_LENGTH
-          + ValidateCommandDecoder.effectsHeaderLength();
+  private static final int ROW_OFFSET = LOG_POSITION_OFFSET + Long.BYTES;
+  private static final int COMMAND_OFFSET = ROW_OFFSET + IntentRow.COMMAND_OFFSET;
+  private static final int EFFECTS_OFFSET = ROW_OFFSET + IntentRow.EFFECTS_OFFSET;
 
   /** Receives an intent, whose arguments are valid during the call. */
   public interface Visitor {
@@ -40,13 +52,9 @@ public final class IntentTable {
   private final CommitApplier commitApplier;
   private final CheckpointTable<UnsafeBuffer> rows =
       new CheckpointTable<>(STATE_TABLE, this::encodeRow, this::decodeRow);
-
-  private long sizeBytes;
-
-  // Views of the row that wrapRow got last.
-
-  private final ValidateCommandDecoder intent = new ValidateCommandDecoder();
-  private final EffectList effects = new EffectList();
+  private final IntentRow view = new IntentRow();
+  private long evictableBytes;
+  private int evictedCount;
 
   IntentTable(ShardStore store, BufferPool pool, CommitApplier commitApplier) {
     this.commitApplier = commitApplier;
@@ -58,26 +66,69 @@ public final class IntentTable {
     return rows.size();
   }
 
-  public long getSizeBytes() {
-    return sizeBytes;
+  /** Returns the size of the large intents in memory. */
+  public long getEvictableBytes() {
+    return evictableBytes;
   }
 
   /** Returns the lowest timestamp at which an intent may commit, or the maximum long. */
   public long findMinCommitTimestamp() {
     long timestamp = Long.MAX_VALUE;
     for (UnsafeBuffer row : rows.copyRows()) {
-      wrapRow(row);
-      timestamp = Math.min(timestamp, intent.minCommitTimestamp());
+      timestamp = Math.min(timestamp, wrapRow(row).getCommand().minCommitTimestamp());
     }
     return timestamp;
   }
 
-  /** Visits the intents in the order of their log indexes. */
+  /** Visits the intents in log order. The effects of an evicted one only name its first keys. */
   public void forEachIntent(Visitor visitor) {
-    List<UnsafeBuffer> sortedRows = rows.copyRows();
-    sortedRows.forEach(IntentTable::verifyRow);
-    sortedRows.sort(Comparator.comparingLong(this::wrapRow));
-    sortedRows.forEach(row -> visitor.visitIntent(wrapRow(row), intent, effects));
+    visitRows(rows.copyRows(), visitor);
+  }
+
+  /**
+   * Visits the intents in log order, with all effects, of which those of an evicted intent lack
+   * their values. Runs callback in the same task. No intent may be added or resolved meanwhile.
+   */
+  public void loadClaims(BooleanSupplier isActive, Visitor visitor, Runnable callback) {
+    if (evictedCount == 0) {
+      forEachIntent(visitor);
+      callback.run();
+      return;
+    }
+    // A later checkpoint may evict further intents, so this keeps what is in memory now.
+    List<UnsafeBuffer> claimRows = new ArrayList<>();
+    Set<ByteString> evictedKeys = new HashSet<>();
+    for (UnsafeBuffer row : rows.copyRows()) {
+      verifyRow(row);
+      if (wrapRow(row).isShortened()) {
+        evictedKeys.add(encodeKey(view.getCommand()));
+      } else {
+        claimRows.add(decodeRow(view.encodeWithoutValues()));
+      }
+    }
+    store.loadStateRows(
+        stored ->
+            Optional.of(stored)
+                .filter(row -> row.table() == STATE_TABLE && evictedKeys.contains(row.key()))
+                .map(row -> shortenRow(row, IntentRow::encodeWithoutValues)),
+        loadedRows -> {
+          if (isActive.getAsBoolean()) {
+            verifyLoadedCount(loadedRows.size(), evictedKeys.size());
+            // mutation intent-eviction-claims: delete statement
+            loadedRows.forEach(row -> claimRows.add(decodeRow(row.value())));
+            visitRows(claimRows, visitor);
+            callback.run();
+          }
+        });
+  }
+
+  private void visitRows(List<UnsafeBuffer> visitedRows, Visitor visitor) {
+    visitedRows.forEach(IntentTable::verifyRow);
+    visitedRows.sort(Comparator.comparingLong(row -> wrapRow(row).getLogIndex()));
+    for (UnsafeBuffer row : visitedRows) {
+      visitor.visitIntent(wrapRow(row).getLogIndex(), view.getCommand(), view.getEffects());
+    }
+    view.clear();
   }
 
   /** Reads command to its end. logPosition is that of its first byte, or 0. */
@@ -87,13 +138,16 @@ public final class IntentTable {
     row.putLong(
         LOG_POSITION_OFFSET,
         EffectList.advancePosition(logPosition, EFFECTS_OFFSET - COMMAND_OFFSET));
-    row.putLong(LOG_INDEX_OFFSET, logIndex, LITTLE_ENDIAN);
+    row.putLong(ROW_OFFSET, logIndex, LITTLE_ENDIAN);
     command
         .buffer()
         .getBytes(command.offset(), row.byteArray(), COMMAND_OFFSET, rowLength - COMMAND_OFFSET);
     BufferChecksums.writeChecksum(row);
     UnsafeBuffer replaced = rows.get(command.idHigh(), command.idLow());
-    sizeBytes += rowLength - (replaced == null ? 0 : BufferChecksums.getContentLength(replaced));
+    if (replaced != null) {
+      releaseRow(replaced);
+    }
+    countRow(row, 1);
     rows.put(command.idHigh(), command.idLow(), row);
   }
 
@@ -105,8 +159,9 @@ public final class IntentTable {
     if (row == null) {
       return false;
     }
-    int rowLength = verifyRow(row);
-    long logIndex = wrapRow(row);
+    verifyRow(row);
+    long logIndex = wrapRow(row).getLogIndex();
+    ValidateCommandDecoder intent = view.getCommand();
     // A duplicate validation can recreate a resolved intent, with the same attempt at a new index.
     // mutation transaction-entry-names-intent: replace condition with `false`
     if (logIndex != resolution.logIndex()
@@ -121,31 +176,117 @@ public final class IntentTable {
           "commitTimestamp=%s is below the minimum of the intent at logIndex=%s",
           timestamp,
           logIndex);
+      verify(!view.isShortened(), "the evicted intent at logIndex=%s was not loaded", logIndex);
       commitApplier.applyEffects(
-          effects, timestamp, idHigh, idLow, row.getLong(LOG_POSITION_OFFSET));
+          view.getEffects(), timestamp, idHigh, idLow, row.getLong(LOG_POSITION_OFFSET));
     }
     rows.remove(idHigh, idLow);
-    sizeBytes -= rowLength;
-    pool.releaseBuffer(row);
+    releaseRow(row);
     return timestamp != 0;
   }
 
-  /** Returns the command in stored, or null if that is not the checkpoint's row of an intent. */
-  static @Nullable ValidateCommandDecoder decodeStoredRow(StateRow stored) {
-    if (stored.table() != STATE_TABLE) {
-      return null;
+  /** Replaces each large intent with a stub. Must directly follow a checkpoint. */
+  public void evictIntents() {
+    for (UnsafeBuffer row : rows.copyRows()) {
+      if (getEvictableBytes(row) > 0) {
+        verifyRow(row);
+        replaceRow(wrapRow(row).encodeStub());
+      }
     }
-    var row = new UnsafeBuffer(stored.value().toByteArray());
-    return new ValidateCommandDecoder()
-        .wrap(row, COMMAND_OFFSET - LOG_INDEX_OFFSET, ValidateCommandDecoder.BLOCK_LENGTH, 0);
   }
 
-  /** Points the views at row, and returns its log index. */
-  private long wrapRow(UnsafeBuffer row) {
+  /** Returns the state keys of the evicted intents that entry may commit. */
+  public List<ByteString> findEvictedIntents(DirectBuffer entry) {
+    if (evictedCount == 0) {
+      return List.of();
+    }
+    Set<ByteString> keys = new LinkedHashSet<>();
+    EntryScanner.scanEntry(
+        entry,
+        new EntryScanner.Visitor() {
+          @Override
+          public void visitResolution(ResolveCommandDecoder resolution) {
+            UnsafeBuffer row = rows.get(resolution.idHigh(), resolution.idLow());
+            if (row != null && resolution.commitTimestamp() != 0 && wrapRow(row).isShortened()) {
+              keys.add(encodeKey(view.getCommand()));
+            }
+          }
+        });
+    return List.copyOf(keys);
+  }
 
-    intent.wrap(row, COMMAND_OFFSET, ValidateCommandDecoder.BLOCK_LENGTH, 0);
-    effects.wrap(row, EFFECTS_OFFSET, intent.effectsLength());
-    return row.getLong(LOG_INDEX_OFFSET, LITTLE_ENDIAN);
+  /** keys is a result of findEvictedIntents. No entry may be applied before callback. */
+  public void loadIntents(List<ByteString> keys, Runnable callback) {
+    store.loadStateRows(
+        STATE_TABLE,
+        keys,
+        loadedRows -> {
+          verifyLoadedCount(loadedRows.size(), keys.size());
+          loadedRows.forEach(row -> replaceRow(row.value()));
+          callback.run();
+        });
+  }
+
+  private static void verifyLoadedCount(int loadedCount, int expectedCount) {
+    verify(
+        loadedCount == expectedCount,
+        "the store has loadedCount=%s of expectedCount=%s evicted intents",
+        loadedCount,
+        expectedCount);
+  }
+
+  /** Replaces an intent that the store holds with another form of the same. */
+  private void replaceRow(ByteString content) {
+    UnsafeBuffer row = decodeRow(content);
+    long logIndex = wrapRow(row).getLogIndex();
+    UnsafeBuffer replaced =
+        rows.replaceWrittenRow(view.getCommand().idHigh(), view.getCommand().idLow(), row);
+    verifyRow(replaced);
+    verify(
+        wrapRow(replaced).getLogIndex() == logIndex,
+        "the stored intent at logIndex=%s is not the evicted one",
+        logIndex);
+    row.putLong(LOG_POSITION_OFFSET, replaced.getLong(LOG_POSITION_OFFSET));
+    BufferChecksums.writeChecksum(row);
+    countRow(row, 1);
+    releaseRow(replaced);
+  }
+
+  /** Returns stored, or its stub if it is a large intent. May be called on any thread. */
+  public static StateRow evictStoredRow(StateRow stored) {
+    return stored.table() == STATE_TABLE
+            && stored.value().size() > IntentRow.EFFECTS_OFFSET + MAX_SMALL_BYTES
+        ? shortenRow(stored, IntentRow::encodeStub)
+        : stored;
+  }
+
+  private static StateRow shortenRow(StateRow stored, Function<IntentRow, ByteString> encoder) {
+    return new StateRow(
+        STATE_TABLE, stored.key(), encoder.apply(new IntentRow().wrapStored(stored.value())));
+  }
+
+  private static ByteString encodeKey(ValidateCommandDecoder intent) {
+    return CheckpointTable.encodeKey(intent.idHigh(), intent.idLow());
+  }
+
+  private IntentRow wrapRow(UnsafeBuffer row) {
+    return view.wrap(row, ROW_OFFSET, BufferChecksums.getContentLength(row) - ROW_OFFSET);
+  }
+
+  private static int getEvictableBytes(UnsafeBuffer row) {
+    int effectsLength = BufferChecksums.getContentLength(row) - EFFECTS_OFFSET;
+    return effectsLength > MAX_SMALL_BYTES ? effectsLength : 0;
+  }
+
+  private void countRow(UnsafeBuffer row, int sign) {
+    evictableBytes += (long) sign * getEvictableBytes(row);
+    evictedCount += wrapRow(row).isShortened() ? sign : 0;
+  }
+
+  private void releaseRow(UnsafeBuffer row) {
+    countRow(row, -1);
+    view.clear();
+    pool.releaseBuffer(row);
   }
 
   /** Returns the length of row without its checksum. */
@@ -155,14 +296,14 @@ public final class IntentTable {
 
   private ByteString encodeRow(UnsafeBuffer row) {
     return UnsafeByteOperations.unsafeWrap(
-        row.byteArray(), LOG_INDEX_OFFSET, verifyRow(row) - LOG_INDEX_OFFSET);
+        row.byteArray(), ROW_OFFSET, verifyRow(row) - ROW_OFFSET);
   }
 
   private UnsafeBuffer decodeRow(ByteString stored) {
     UnsafeBuffer row =
-        pool.acquireBuffer(LOG_INDEX_OFFSET + stored.size() + BufferChecksums.CHECKSUM_BYTES);
+        pool.acquireBuffer(ROW_OFFSET + stored.size() + BufferChecksums.CHECKSUM_BYTES);
     row.putLong(LOG_POSITION_OFFSET, ValueSlice.NO_LOG_POSITION);
-    stored.copyTo(row.byteArray(), LOG_INDEX_OFFSET);
+    stored.copyTo(row.byteArray(), ROW_OFFSET);
     BufferChecksums.writeChecksum(row);
     return row;
   }
@@ -172,8 +313,8 @@ public final class IntentTable {
   }
 
   void restore(List<StateRow> storedRows) {
-    rows.copyRows().forEach(pool::releaseBuffer);
+    rows.copyRows().forEach(this::releaseRow);
     rows.restore(storedRows);
-    sizeBytes = rows.copyRows().stream().mapToLong(BufferChecksums::getContentLength).sum();
+    rows.copyRows().forEach(row -> countRow(row, 1));
   }
 }

@@ -19,6 +19,9 @@ public final class ProposalQueue {
   /** One for each command that is not applied yet. A leader's entries commit in order. */
   private final ArrayDeque<Proposer> proposers = new ArrayDeque<>();
 
+  /** The size of the intents that a replica may have to load for the open entry. */
+  private long loadedBytes;
+
   private boolean sealed;
   private int takenEntryChecksum;
 
@@ -41,7 +44,10 @@ public final class ProposalQueue {
     if (sealed) {
       return new EntryWriter();
     }
-    if (openEntry.length >= TARGET_ENTRY_BYTES) {
+    if (openEntry.length == 0) {
+      loadedBytes = 0;
+    } else if (openEntry.length + loadedBytes >= TARGET_ENTRY_BYTES) {
+      loadedBytes = 0;
       fullEntries.add(openEntry);
       openEntry = new EntryWriter();
     }
@@ -51,6 +57,11 @@ public final class ProposalQueue {
 
   public void proposeLazily(Command.Builder command, Proposer proposer) {
     proposeLazily(proposer).writeCommand(command.build());
+  }
+
+  /** Counts sizeBytes, which a replica may load for the last command, toward its entry's size. */
+  public void addLoadedBytes(int sizeBytes) {
+    loadedBytes += sizeBytes;
   }
 
   /** Drops all later proposals, as the log does with those of a deposed leader. */

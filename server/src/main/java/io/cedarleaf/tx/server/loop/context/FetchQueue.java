@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server.loop.context;
 
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.Queue;
 
 /**
@@ -11,9 +10,6 @@ import java.util.Queue;
 public final class FetchQueue {
   /** A read of the log that holds no memory before its start. */
   public interface Fetch {
-    /** Returns whether the fetch must wait, and lets later ones pass. */
-    boolean isDeferred();
-
     /** Returns false if the fetch has become obsolete, which ends it. */
     boolean confirmFetch();
 
@@ -44,15 +40,8 @@ public final class FetchQueue {
 
   /** heldBytes is the size of the results of earlier fetches that still count toward the limit. */
   void startFetches(long heldBytes) {
-    if (waitingFetches.isEmpty()) {
-      return;
-    }
-    Iterator<Fetch> fetches = waitingFetches.iterator();
-    while (fetches.hasNext() && hasRoom(heldBytes, firstFetchBytes)) {
-      Fetch fetch = fetches.next();
-      if (fetch.isDeferred()) {
-        continue;
-      }
+    while (!waitingFetches.isEmpty() && hasRoom(heldBytes, firstFetchBytes)) {
+      Fetch fetch = waitingFetches.element();
       if (fetch.confirmFetch()) {
         long sizeBytes = fetch.measureBytes();
         if (!hasRoom(heldBytes, sizeBytes)) {
@@ -62,7 +51,7 @@ public final class FetchQueue {
         readingBytes += sizeBytes;
         fetch.startRead(() -> readingBytes -= sizeBytes);
       }
-      fetches.remove();
+      waitingFetches.remove();
       firstFetchBytes = 0;
     }
   }

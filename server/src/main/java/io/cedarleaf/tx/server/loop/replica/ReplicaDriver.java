@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop.replica;
 
+import static com.google.common.base.Verify.verifyNotNull;
+
 import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
@@ -39,7 +41,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
 
     FrameBatcher getFrameBatcher();
 
-    CatchUpIntentLimit getIntentLimit();
+    IntentMemory getIntentMemory();
 
     void sendSnapshot(ReplicaDriver replica, int targetId, long term);
   }
@@ -60,6 +62,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   private final ComparisonState comparison;
   private final ReplicaIo io;
   private final EntryMemory.Account memoryAccount;
+  private final IntentMemory.Account intentAccount;
   private final ReplicaHealth health;
   private final ValueSalvager salvager;
   private final LeaderChangeTracker leaderChanges;
@@ -126,7 +129,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
     proposalVerifier = stateMachine::verifyProposal;
-    host.getIntentLimit().addReplica(this);
+    intentAccount = host.getIntentMemory().openAccount(stateMachine, this::markDirty);
   }
 
   public int getGroup() {
@@ -161,10 +164,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
 
   public PeerReports getPeerReports() {
     return peerReports;
-  }
-
-  long getIntentBytes() {
-    return stateMachine.getIntentBytes();
   }
 
   public long getCheckpointIndex() {
@@ -243,7 +242,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   public void close() {
     closed = true;
     memoryAccount.close();
-    host.getIntentLimit().removeReplica(this);
     markRaftChanged();
   }
 
@@ -327,6 +325,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
       confirmations.clear();
       stateMachine.stopLeading();
     }
+    if (!isRunning()) {
+      intentAccount.reset();
+    }
     leaderChanges.recordLeader();
     markDirty();
   }
@@ -409,6 +410,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
       stateMachine.writeCheckpoint();
       store.writeCheckpoint(raft.getAppliedMetadata());
       checkpointIndex = raft.getAppliedIndex();
+      intentAccount.reportCheckpoint();
     }
   }
 
@@ -417,6 +419,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
    */
   public void eraseStore(Runnable callback) {
     restored = false;
+    intentAccount.reset();
     checkpointIndex = 0;
     retention.reset(0, context.getNowNanos());
     comparison.copyVerification.reportInstallStarted();
@@ -512,13 +515,13 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         context.countEvent(LoopEvent.APPLY_BLOCKED_BY_STORE);
         return false;
       }
-      if (!host.getIntentLimit().permitsNextEntry(this)) {
-        return false;
-      }
-      LogEntry entry = raft.pollCommittedEntry();
-      if (entry == null) {
+      LogEntry next = raft.peekCommittedEntry();
+      // mutation intent-eviction-load: delete `|| (next.hasData() &&
+      // !intentAccount.prepareEntry(next.getBody()))`
+      if (next == null || (next.hasData() && !intentAccount.prepareEntry(next.getBody()))) {
         break;
       }
+      LogEntry entry = verifyNotNull(raft.pollCommittedEntry());
       if (entry.hasData()) {
         long logPosition = disk.getLog().findDataPosition(group, entry.getIndex(), entry.getTerm());
         stateMachine.applyEntry(
@@ -527,6 +530,10 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         countDemotion(entry.parseMembership());
       }
       comparison.reportApplied(entry.getIndex());
+      if (intentAccount.reportEntryApplied()) {
+        context.countEvent(LoopEvent.INTENTS_EVICTED);
+        writeCheckpoint();
+      }
       if (leadingTerm == NOT_LEADING
           && raft.isLeader()
           && entry.getTerm() == raft.getTerm()

@@ -148,11 +148,6 @@ final class ReplicaIo implements RaftEffects {
     }
 
     @Override
-    public boolean isDeferred() {
-      return isApplyFetch(fetch) && !host.getIntentLimit().permitsGrowth(replica);
-    }
-
-    @Override
     public boolean confirmFetch() {
       if (replica.isClosed()) {
         return false;

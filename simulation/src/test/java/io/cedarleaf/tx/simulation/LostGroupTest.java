@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
@@ -43,6 +44,28 @@ class LostGroupTest {
 
     nodes.forEach(node -> node.acceptDataLoss(/* lostNodeIds...= */ 3));
     cluster.waitForLeader(0);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "recovery-moves-after-loss",
+      rule = "After an accepted loss, a shard moves although most of its nodes are dead.")
+  void replacesTheLostNodesOfASoleVoter() {
+    var twoSpares = new SimulatedCluster(ClusterConfig.create(3, 1).withMoves(2, SETTINGS), 1);
+    var operator = new SimulatedOperator(twoSpares);
+    twoSpares.waitUntilReady();
+    List.of(1, 2).forEach(id -> twoSpares.getNode(id).destroy());
+    twoSpares.runFor(Duration.ofSeconds(2));
+    twoSpares.getNode(0).acceptDataLoss(1, 2);
+    twoSpares.runFor(Duration.ofSeconds(5));
+
+    operator.joinSpareNodes();
+    twoSpares.runFor(Duration.ofSeconds(10));
+
+    assertThat(twoSpares.getMap().getShards(0).getNodeIdsList()).containsExactlyInAnyOrder(0, 3, 4);
+    List.of(1, 2).forEach(operator::decommissionNode);
+    operator.waitUntilSettled();
+    assertThat(twoSpares.getMap().getNodes(1).getState()).isEqualTo(MemberState.DECOMMISSIONED);
   }
 
   /** Node 1 hears from a leader, but receives none of the entries that it lacks. */

@@ -29,12 +29,16 @@ record NodeHealth(BitSet liveIds, BitSet deadIds) {
   }
 
   /**
-   * Returns whether group can commit a change. The metadata group does, because its leader asks;
-   * after demotions, that takes less than a majority of its nodes in map.
+   * Returns whether group may be able to commit a change. The metadata group is, because its leader
+   * asks; after demotions, that takes less than a majority of its nodes in map. An accepted loss
+   * can leave any one node as the only voter.
    */
   boolean canCommit(ClusterMap map, int group) {
+    boolean hasLoss = Sharding.getLossTerm(map, group) > 0;
+    // mutation recovery-moves-after-loss: replace `hasLoss` with `false`
     return group == ShardMap.of(map).getMetadataGroup()
-        || hasLiveMajority(Sharding.getPlacement(map, group).getNodeIdsList());
+        || hasLiveMajority(Sharding.getPlacement(map, group).getNodeIdsList())
+        || (hasLoss && Sharding.getReplicaNodes(map, group).stream().anyMatch(this::isLive));
   }
 
   boolean hasLiveMajority(List<Integer> nodeIds) {

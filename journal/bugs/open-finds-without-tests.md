@@ -31,16 +31,12 @@ Independent testers and fixers, all models, reported these from reading or from 
 | Compactions | Those of deeper levels in several loops can still start together. No test covers that |
 | `RangeRead.findBlockers` | With 49,152 stranded intents, blocked reads and 10 scans/s failed 99% of that shard's unrelated reads, in one run on a saturated machine |
 | Admission | Credits grow by only 128/s while nothing finishes on an entry loop, which can starve requests with short timeouts |
-| `ReplicaSet.followPlacement` | A new map restores the committed position that `--accept-data-loss` has cleared, so the command may need a repeat |
-| `--accept-data-loss` | If it runs on an outvoted damaged replica before that hears from the new leader, the replica probably needs a wipe |
 | Java client | After an overload, calls that waited for a dead shard kept it shedding the commits of healthy shards for 50 s. After a decommission, it probably reports a revoked token as unavailable |
 | TypeScript client | H90 probably remains with a custom `fetch` that negotiates HTTP/2 |
 | `status` | It names no problem if three nodes with one `machine-id` keep one replica of each shard, or if `--max-moves 0` blocks a decommission |
 | `drain` | With one node paused, `--timeout=3s` took up to 60 s to refuse |
-| An outvoted damaged replica (H88) | In one run it halted with "index=35 must be above commitIndex=35" in `RaftLog.appendEntry`. One run of 0.6.0 did not |
 | `GrowthRecord` | A sole-voter joiner that names no file in `node.meta` and loses its own reads the founder's, and may wait for decommissioned nodes |
 | Admission | Inline commits can pass a dead shard's credit queue, and then exhaust a healthy shard's credits ([H96](H96-staged-commits-exhaust-credits.md)) |
-| The wait of L45 | It ends if all nodes that know of the damaged replica's newer log restart while that replica is down |
 | `--accept-data-loss` | A leader that is elected during the discard cancels a damaged replica's restart, so the command may need a repeat |
 | Java client | Refused stagings use up the resend budget of commits |
 

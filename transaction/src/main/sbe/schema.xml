@@ -187,7 +187,8 @@
 
   <sbe:message name="CallHeader" id="32">
     <field name="callId" id="1" type="int64"/>
-    <field name="term" id="2" type="int64" description="In a reply, the term of the replica. In a commit or a protocol buffer call, the term that the caller expects, or 0. In any other call, the group's loss term in the caller's map."/>
+    <field name="term" id="2" type="int64" description="In a reply, the term of the replica. In a commit or a protocol buffer call, the term that the caller expects. Otherwise 0."/>
+    <field name="lossVersion" id="7" type="int64" description="ClusterMap.loss_version of the sender's loop."/>
     <field name="groupNumber" id="3" type="int32"/>
     <field name="callerLoopIndex" id="4" type="int16" description="-1 in a reply."/>
     <field name="messageType" id="5" type="MessageType"/>

@@ -18,6 +18,9 @@ final class Applier {
   private long appliedIndex;
   // An earlier process may have applied the entries up to this index after the checkpoint.
   private long replayEndIndex;
+  private boolean hasInheritedRows;
+  // The term of the leader whose snapshot this process has accepted last, or 0.
+  private long installTerm;
   private StoreState store;
 
   Applier(RaftLog log, int nodeId, long checkpointIndex) {
@@ -25,6 +28,7 @@ final class Applier {
     reader = new LogReader(log, nodeId);
     appliedIndex = checkpointIndex;
     replayEndIndex = log.getLastIndex();
+    hasInheritedRows = checkpointIndex > 0;
     store = checkpointIndex < log.getBaseIndex() ? new Erased("") : new Intact();
   }
 
@@ -78,7 +82,7 @@ final class Applier {
   }
 
   /** Accepts a snapshot only if the log cannot bring the store to the same position. */
-  boolean beginInstall(SnapshotMetadata metadata, boolean isSuspended) {
+  boolean beginInstall(long leaderTerm, SnapshotMetadata metadata, boolean isSuspended) {
     long index = metadata.getIndex();
     boolean useful =
         log.containsEntry(index, metadata.getTerm())
@@ -88,6 +92,8 @@ final class Applier {
       return false;
     }
     store = new Installing(metadata, store.damage());
+    installTerm = leaderTerm;
+    hasInheritedRows = false;
     return true;
   }
 
@@ -110,6 +116,15 @@ final class Applier {
   /** Returns whether the store may hold writes of the log's entry at index. */
   boolean mayHaveApplied(long index) {
     return index <= Math.max(log.getCommitIndex(), replayEndIndex);
+  }
+
+  /** Returns whether the store has rows that an earlier process wrote. */
+  boolean hasInheritedRows() {
+    return hasInheritedRows;
+  }
+
+  long getInstallTerm() {
+    return installTerm;
   }
 
   void markStoreDiverged() {

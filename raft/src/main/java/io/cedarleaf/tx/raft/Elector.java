@@ -280,11 +280,16 @@ final class Elector {
 
   /**
    * Like handleVoteRequest, for the source of a recovery. The plan rests on this process's report,
-   * so no other process may grant it, and none whose log has become newer than the source's.
+   * so no other process may grant it, and none whose log has become newer than the source's, or may
+   * become so at the end of an install.
    */
   void handleRecoveryVoteRequest(RaftMessage message) {
     VoteRequest request = message.getControl().getVoteRequest();
-    if (request.getTargetNonce() != state.nonce
+    // mutation recovery-vote-during-install: delete `|| state.applier.getStoreState() instanceof
+    // StoreState.Installing`
+    // mutation recovery-vote-newer-log: replace `!request.getTargetUncounted()` with `false`
+    if (request.getReporterNonce() != state.nonce
+        || state.applier.getStoreState() instanceof StoreState.Installing
         || (state.log.compareWith(request.getLastPosition()) > 0
             && !request.getTargetUncounted())) {
       return;
@@ -293,7 +298,9 @@ final class Elector {
       if (!state.recordVote(message.getSourceId(), message.getNonce())) {
         return;
       }
-      state.recordRecoveryVote(request.getLastPosition());
+      if (request.getTargetNonce() == state.nonce) {
+        state.recordRecoveryVote(request.getLastPosition());
+      }
     }
     queueGrant(message, /* hasNewerLog= */ false);
   }

@@ -1,7 +1,10 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.raft.proto.LogPosition;
+import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.AppendRequestDecoder;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,7 @@ final class Follower {
       epoch = request.epoch();
       rejectionHint = null;
     }
+    // mutation recovery-diverged-store: replace condition with `false`
     if (state.isSuspended() && !state.applier.needsSnapshot() && discardsAppliedEntry(message)) {
       state.applier.markStoreDiverged();
     }
@@ -89,9 +93,27 @@ final class Follower {
     boolean hasConflict = conflictsWithStore(index, request.previousTerm());
     for (AppendRequestDecoder.EntriesDecoder entry : request.entries()) {
       hasConflict |= conflictsWithStore(++index, entry.term());
-      entry.skipBody();
+      entry.wrapBody(entryBody);
+      hasConflict |=
+          entry.kind() == EntryKind.MEMBERSHIP
+              && !log.containsEntry(index, entry.term())
+              && keepsUnloggedWrites(entry.term());
     }
     return hasConflict;
+  }
+
+  /**
+   * Returns whether entryBody begins a generation with a loss, and this store or the source's may
+   * hold writes that its log has lost. No later entry repeats those, so only a snapshot makes the
+   * stores equal.
+   */
+  private boolean keepsUnloggedWrites(long entryTerm) {
+    DataLoss loss = ProtoBuffers.parseMessage(Membership.parser(), entryBody).getLastLoss();
+    // mutation recovery-source-ahead-of-log: replace `loss.getStoreAheadOfLog()` with `false`
+    // mutation recovery-follower-ahead-of-log: replace `state.mayStoreBeAheadOfLog()` with `false`
+    return loss.getTerm() == entryTerm
+        && state.applier.getInstallTerm() < entryTerm
+        && (loss.getStoreAheadOfLog() || state.mayStoreBeAheadOfLog());
   }
 
   private boolean conflictsWithStore(long index, long term) {

@@ -442,7 +442,7 @@ public final class RaftReplica {
    * Coordinates a recovery of the group, unless it has a leader. Without a leader, this also
    * declares that this replica's disk is current, and that no other process has its node ID.
    *
-   * @param epochSeconds the wall clock, which orders recoveries that share no replica
+   * @param epochSeconds the wall clock, which orders accepted losses that share no replica
    * @param callback runs once, during a tick within ten election timeouts, and must not call this
    *     replica
    */
@@ -514,7 +514,7 @@ public final class RaftReplica {
     }
     observeTerm(term);
     followLeader(sourceId);
-    return applier.beginInstall(metadata, isSuspended());
+    return applier.beginInstall(term, metadata, isSuspended());
   }
 
   /** Reports that the store durably holds the accepted snapshot as its checkpoint. */

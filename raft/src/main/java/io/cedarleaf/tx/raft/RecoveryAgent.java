@@ -137,11 +137,13 @@ final class RecoveryAgent {
                 .addAllVoterIds(placement.getNodeIdsList())
                 .addAllAddedIds(placement.getMove().getAddedNodeIdsList())
                 .setCommittedPosition(state.committedPosition))
-        .setDiskCurrent(state.voter.isDiskCurrent())
+        .setDiskTrusted(state.voter.isDiskTrusted())
+        .setWasAdmitted(state.voter.wasAdmitted())
         .setLost(state.voter.isLost())
         .setDamaged(store.isDamaged())
         .setStoreUsable(store.isUsable())
-        // The end of an install can make the log newer than this report says.
+        .setStoreAheadOfLog(state.mayStoreBeAheadOfLog())
+        // No replica votes for a recovery during an install.
         .setExpectsLeader(elector.expectsLeader() || store instanceof StoreState.Installing)
         .setServing(
             elector.getLeaderId() == state.nodeId

@@ -1,13 +1,12 @@
 package io.cedarleaf.tx.raft;
 
 import io.cedarleaf.tx.api.proto.RecoveryRequest;
+import io.cedarleaf.tx.raft.proto.DataLoss;
+import io.cedarleaf.tx.raft.proto.RecoveryReport;
 
 /** An operator's request, the node that has received it, and that node's wall clock at the time. */
 record RecoveryCommand(RecoveryRequest request, int nodeId, long epochSeconds) {
-  /**
-   * Completes an interrupted recovery without an operator, and so trusts no disk. It ignores the
-   * clock, so that it does not overtake a later recovery by other replicas.
-   */
+  /** Completes an interrupted recovery without an operator, and so trusts no disk. */
   static final RecoveryCommand RESUMPTION =
       new RecoveryCommand(RecoveryRequest.getDefaultInstance(), Memberships.NO_NODE, 0);
 
@@ -17,5 +16,14 @@ record RecoveryCommand(RecoveryRequest request, int nodeId, long epochSeconds) {
 
   boolean isListedAsLost(int replicaNodeId) {
     return request.getLostNodeIdsList().contains(replicaNodeId);
+  }
+
+  /** Returns the time of the last loss in report if this command may repeat its cause, or 0. */
+  long findLossEpochSeconds(RecoveryReport report) {
+    DataLoss loss = report.getMembership().getLastLoss();
+    return request.getAcceptDataLoss()
+            && request.getLostNodeIdsList().containsAll(loss.getLostNodeIdsList())
+        ? loss.getEpochSeconds()
+        : 0;
   }
 }

@@ -55,9 +55,15 @@ final class RecoveryCoordinator {
 
   private Outcome advanceRecovery(List<RecoveryReport> reports) {
     long highestTerm = reports.stream().mapToLong(RecoveryReport::getTerm).max().orElseThrow();
-    if (reports.stream()
-        .anyMatch(report -> report.getServing() && report.getTerm() == highestTerm)) {
-      return hasSentPlan ? Outcome.RECOVERED : Outcome.SERVING;
+    for (RecoveryReport report : reports) {
+      if (report.getServing() && report.getTerm() == highestTerm) {
+        // mutation recovery-earlier-loss: delete statement
+        summary =
+            summary.toBuilder()
+                .setEarlierLossEpochSeconds(command.findLossEpochSeconds(report))
+                .build();
+        return hasSentPlan ? Outcome.RECOVERED : Outcome.SERVING;
+      }
     }
     if (!hasElapsed(COLLECTION_TIMEOUT_COUNT)
         || reports.stream().anyMatch(RecoveryReport::getExpectsLeader)) {

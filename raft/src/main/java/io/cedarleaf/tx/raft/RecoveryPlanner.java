@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
@@ -94,9 +95,12 @@ final class RecoveryPlanner {
     summary
         .setOutcome(Outcome.PLANNED)
         .setSourceNodeId(source.getNodeId())
-        .setSourceLastIndex(source.getLogEnd().getIndex());
+        .setSourceLastIndex(source.getLogEnd().getIndex())
+        .setEarlierLossEpochSeconds(command.findLossEpochSeconds(source));
     if (mayLoseCommits(chooseNamedIds())) {
+      // mutation recovery-newer-log: replace `this::hasNewerLog` with `_ -> false`
       Set<Integer> blockingIds = findNodeIds(this::hasNewerLog);
+      // mutation recovery-silent-node: delete statement
       blockingIds.addAll(missingIds);
       blockingIds.removeIf(command::isListedAsLost);
       summary.setPossibleLoss(true).addAllBlockingNodeIds(blockingIds);
@@ -111,15 +115,21 @@ final class RecoveryPlanner {
   }
 
   RecoveryPlan createPlan() {
-    int sourceRank = (int) expectedIds.stream().filter(id -> id < source.getNodeId()).count();
-    long term = Generations.chooseFirstTerm(highestTerm, command.epochSeconds(), sourceRank);
     Set<Integer> namedIds = chooseNamedIds();
+    int sourceRank = (int) expectedIds.stream().filter(id -> id < source.getNodeId()).count();
+    // mutation recovery-lossless-generation: replace `mayLoseCommits(namedIds)` with `true`
+    long term =
+        mayLoseCommits(namedIds)
+            ? Generations.chooseLossTerm(highestTerm, command.epochSeconds(), sourceRank)
+            : Generations.chooseLosslessTerm(highestTerm);
     Membership.Builder membership = createMembership(namedIds).toBuilder();
     DataLoss previousLoss = source.getMembership().getLastLoss();
     if (mayLoseCommits(namedIds)) {
       membership.setLastLoss(
           DataLoss.newBuilder()
               .setTerm(term)
+              .setEpochSeconds(command.epochSeconds())
+              .setStoreAheadOfLog(source.getStoreAheadOfLog())
               .setLogEnd(source.getLogEnd())
               .setMinTimestamp(Math.max(request.getMinTimestamp(), previousLoss.getMinTimestamp()))
               .setOutcomeHorizonMillis(
@@ -131,7 +141,8 @@ final class RecoveryPlanner {
         .setTerm(term)
         .setLogEnd(source.getLogEnd())
         .setMembership(membership)
-        .addAllUncountedIds(Sets.intersection(namedIds, findNodeIds(this::hasNewerLog)))
+        .addAllUncountedIds(findNodeIds(this::hasNewerLog))
+        .putAllReporterNonces(Maps.transformValues(reportsById, RecoveryReport::getNonce))
         .build();
   }
 
@@ -222,7 +233,11 @@ final class RecoveryPlanner {
 
   private boolean mayHoldLaterGeneration(RecoveryReport report, Set<Integer> currentIds) {
     long sourceTerm = source.getLogEnd().getTerm();
-    return Generations.isEarlier(sourceTerm, report.getMajorityTerm())
+    // The disk of a lost replica may have been the only one in a generation with a loss.
+    // mutation recovery-lost-later-generation: replace `report.getLost()` with `false`
+    return (report.getLost()
+            && Generations.getLossOrdinal(sourceTerm) < Generations.getLossOrdinal(highestTerm))
+        || Generations.isEarlier(sourceTerm, report.getMajorityTerm())
         || (Generations.isEarlier(sourceTerm, report.getLogEnd().getTerm())
             && Stream.concat(
                     Stream.of(report.getMembership()), report.getEarlierMembershipsList().stream())
@@ -239,9 +254,17 @@ final class RecoveryPlanner {
     // mutation raft-lost-trust: delete `!report.getLost() &&`
     return !report.getLost()
         && !hasNewerLog(report)
-        && (report.getDiskCurrent()
+        && (report.getDiskTrusted()
+            || isStillAdmitted(report)
             || command.trustsDisk(report.getNodeId())
             || (isSourceSuspended() && haveAllAnswered()));
+  }
+
+  /** A process that the source's log has retired may have had a successor, which made commits. */
+  private boolean isStillAdmitted(RecoveryReport report) {
+    // mutation recovery-retired-process: replace statement with `return report.getWasAdmitted();`
+    return report.getWasAdmitted()
+        && Memberships.getNonce(source.getMembership(), report.getNodeId()) == report.getNonce();
   }
 
   private boolean canBeSource(RecoveryReport report) {

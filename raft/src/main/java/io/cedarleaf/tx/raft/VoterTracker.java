@@ -22,7 +22,8 @@ final class VoterTracker {
   private final RaftLog log;
   private VoterState state = RECOVERING;
   private long term;
-  private boolean diskCurrent;
+  private boolean diskTrusted;
+  private boolean wasAdmitted;
   // The index of the last membership that admitted this process in this generation, or 0.
   private long admissionIndex;
   // The end of a candidate's log whose membership does not admit this process.
@@ -38,9 +39,12 @@ final class VoterTracker {
     return state;
   }
 
-  /** Returns whether this process has been admitted or trusted, and not found lost since. */
-  boolean isDiskCurrent() {
-    return diskCurrent && !isLost();
+  boolean isDiskTrusted() {
+    return diskTrusted;
+  }
+
+  boolean wasAdmitted() {
+    return wasAdmitted;
   }
 
   boolean isRecovering() {
@@ -92,7 +96,7 @@ final class VoterTracker {
 
   /** Records an operator's declaration, which only a recovery's plan uses. */
   void trustDisk() {
-    diskCurrent = !isLost();
+    diskTrusted = !isLost();
   }
 
   /** An admission ends with its generation, since its index belongs to that generation's log. */
@@ -128,7 +132,8 @@ final class VoterTracker {
     boolean mayBeNamedByRecovery =
         request.getRequiresAllVoters()
             && Generations.isEarlier(log.getTermAt(log.getLastIndex()), term);
-    if (namedNonce == Memberships.VACANT || (mayBeNamedByRecovery && log.getLastIndex() > 0)) {
+    if (namedNonce == Memberships.VACANT
+        || (mayBeNamedByRecovery && (log.getLastIndex() > 0 || namedNonce == nonce))) {
       return;
     }
     // An interrupted snapshot install erases the membership that precedes the log.
@@ -180,7 +185,8 @@ final class VoterTracker {
         state = RECOVERING;
       } else if (isRecovering() && holdsCommittedAdmission()) {
         state = new Admitted();
-        diskCurrent = true;
+        diskTrusted = false;
+        wasAdmitted = true;
         admissionIndex = log.getMembershipIndexAt(log.getCommitIndex());
       }
     } else if (hasSuccessor(nodeId, nonce, admissionIndex)) {

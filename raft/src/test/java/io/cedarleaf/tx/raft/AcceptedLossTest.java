@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -49,6 +50,13 @@ final class AcceptedLossTest {
 
   @ParameterizedTest
   @MethodSource("listHistories")
+  @DetectsMutation(
+      name = "recovery-silent-node",
+      rule = "A node that does not answer blocks an accepted loss, unless it is listed as lost.")
+  @DetectsMutation(
+      name = "recovery-newer-log",
+      rule =
+          "A newer log without a usable store blocks an accepted loss, unless its node is listed as lost.")
   void keepsTheCommitsOfANodeThatIsNotListedAsLost(PeerState peerState, HolderEvent event) {
     runHistory(peerState, event);
     for (int round = 0; round < 3; round++) {

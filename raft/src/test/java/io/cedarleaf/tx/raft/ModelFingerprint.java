@@ -42,7 +42,7 @@ final class ModelFingerprint {
     boolean firstSide = world.cluster.partitionedNodes.contains(nodes.get(nodeIds.getFirst()));
     for (int nodeId : nodeIds) {
       text.append("\n").append(world.wipedIds.contains(nodeId)).append(world.outdatedId == nodeId);
-      text.append(world.uninformedIds.contains(nodeId)).append(world.abandonedIds.contains(nodeId));
+      text.append(world.uninformedIds.contains(nodeId));
       for (TestNode node : world.cluster.findNodes(nodeId)) {
         text.append(world.cluster.partitionedNodes.contains(node) == firstSide);
         if (node.isRunning()) {
@@ -69,6 +69,9 @@ final class ModelFingerprint {
         .append(disk.getStoredState().baseIndex() > 0)
         .append(generations.headSet(Generations.getGeneration(disk.getTerm())).size())
         .append(isSuspended)
+        .append(
+            Generations.getLossOrdinal(disk.getLastPosition().getTerm())
+                < Generations.getLossOrdinal(disk.getTerm()))
         .append(isSuspended && Generations.isSame(recoveryTerm, disk.getTerm()))
         .append(membership.getRequiresAllVoters());
     nodeIds.forEach(nodeId -> text.append(describeRole(membership, nodeId)));

@@ -105,9 +105,6 @@ final class ModelWorld {
   /** outdatedId was rolled back on the condition that a node with every commit keeps running. */
   boolean needsCurrentLog;
 
-  /** The nodes that were listed as lost, and have not learned of a later generation. */
-  final Set<Integer> abandonedIds = new TreeSet<>();
-
   FakeDisk diskCopy;
   int diskCopyId = Memberships.NO_NODE;
 
@@ -173,9 +170,7 @@ final class ModelWorld {
       case TRUST_ALL, ACCEPT_LOSS, ACCEPT_LOSS_OF_MISSING_NODES ->
           outdatedId == Memberships.NO_NODE
               && node.isRunning()
-              && node.replica.getLeaderId() == Memberships.NO_NODE
-              && !listRunningNodesBeside(node).stream()
-                  .allMatch(other -> abandonedIds.contains(other.id));
+              && node.replica.getLeaderId() == Memberships.NO_NODE;
       case ACCEPT_LOSS_ON_BOTH_SIDES ->
           isEnabled(Fault.ACCEPT_LOSS, node)
               && cluster.nodes.stream()
@@ -313,7 +308,6 @@ final class ModelWorld {
             .filter(other -> !listRunningNodesBeside(node).contains(other))
             .map(other -> other.id)
             .toList();
-    abandonedIds.addAll(missingIds);
     startRecovery(node, TestCluster.createLossRequest(missingIds.toArray(Integer[]::new)));
   }
 
@@ -403,13 +397,6 @@ final class ModelWorld {
 
   private void endRecoveredLosses() {
     wipedIds.removeIf(this::hasRecovered);
-    abandonedIds.removeIf(
-        id ->
-            cluster.nodes.stream()
-                .noneMatch(
-                    other ->
-                        Generations.isEarlier(
-                            cluster.getNode(id).disk.getTerm(), other.disk.getTerm())));
     if (outdatedId != Memberships.NO_NODE && hasRecovered(outdatedId)) {
       outdatedId = Memberships.NO_NODE;
       needsCurrentLog = false;
@@ -440,13 +427,20 @@ final class ModelWorld {
         && cluster.nodes.stream().allMatch(node -> node.isRunning() && !hasClone(node));
   }
 
-  /** A recovery from one replica leaves it as the only voter. */
+  /** A recovery from one replica leaves it as the only voter, which its term does not tell. */
   private int getToleratedLossCount() {
     boolean hasSoleVoter =
         cluster.nodes.stream()
             .map(node -> node.disk.getMembership())
             .anyMatch(membership -> membership.hasLastLoss() && membership.getVoterIdsCount() == 1);
-    return hasSoleVoter ? 0 : 1;
+    boolean mayHaveHadSoleVoter =
+        cluster.nodes.stream()
+            .map(node -> node.disk)
+            .anyMatch(
+                disk ->
+                    Generations.getLossOrdinal(disk.getLastPosition().getTerm())
+                        < Generations.getLossOrdinal(disk.getTerm()));
+    return hasSoleVoter || mayHaveHadSoleVoter ? 0 : 1;
   }
 
   private boolean hasClone(TestNode node) {

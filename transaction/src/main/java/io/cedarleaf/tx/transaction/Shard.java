@@ -14,7 +14,6 @@ import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
-import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.IntentTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
@@ -201,7 +200,6 @@ final class Shard implements GroupReplica {
     // mutation transaction-new-leader-serving: delete `&& leader.isServing()`
     if (leader != null
         && leader.isServing()
-        && agreesOnLoss(message, leader.getTerm())
         && (!responder.isWrite() || message.getTerm() >= leader.getTerm())) {
       if (messenger.remoteCalls.tryAdmitCall(message, responder)) {
         leader.handleCall(message, responder);
@@ -209,17 +207,6 @@ final class Shard implements GroupReplica {
     } else {
       responder.sendNotLeader(log.getLeaderId());
     }
-  }
-
-  /**
-   * A read names an oracle timestamp, which must not reach a lost leader. A home that does not know
-   * of the loss could apply a lost leader's watermark to a new intent, since log indexes repeat.
-   */
-  private boolean agreesOnLoss(TransactionMessage call, long leaderTerm) {
-    // mutation loss-refuse-validation: replace `== context` with `<= context`
-    return call.getType() == MessageType.VALIDATE
-        ? call.getTerm() == context.getLossTerm(shard)
-        : call.getType() != MessageType.READ || call.getTerm() <= leaderTerm;
   }
 
   @Override

@@ -234,7 +234,7 @@ final class ShardLeader {
     switch (call.getBodyCase()) {
       case REQUEST -> handleRequest(call.getRequest(), responder);
       case DROP_INTENTS -> {
-        participant.resolveAbort(call.getDropIntents(), call.getHomeTerm());
+        participant.resolveAbort(call.getDropIntents());
         responder.sendDone();
       }
       case GET_WATERMARK ->

@@ -122,7 +122,16 @@ public final class TransactionService {
   /** Handles a {@link TransactionMessage}, whose bytes need to be valid during this call only. */
   public void receive(int sourceNodeId, DirectBuffer buffer, int offset, int length) {
     receivedBytes.wrap(buffer, offset, length);
-    handleMessage(sourceNodeId, receivedMessage.wrap(receivedBytes));
+    receivedMessage.wrap(receivedBytes);
+    // A loop that has missed a data loss may rely on lost leaders, including a lost oracle.
+    // mutation loss-refuse-validation: replace condition with `true`
+    // mutation loss-drop-reply: replace condition with `true`
+    // mutation loss-timestamp-version: replace condition with `true`
+    // mutation loss-earlier-abort: replace condition with `true`
+    // mutation loss-separate-versions: replace condition with `true`
+    if (receivedMessage.getLossVersion() == context.map.getLossVersion()) {
+      handleMessage(sourceNodeId, receivedMessage);
+    }
     BufferViews.clearView(receivedBytes);
     context.runDeferredTasks();
   }

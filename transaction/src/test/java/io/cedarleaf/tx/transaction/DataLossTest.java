@@ -77,7 +77,8 @@ class DataLossTest extends Scenario {
     TestReplica lostLeader = loseCommits(PARTICIPANT);
     ClusterMap map = cluster.publishLoss(PARTICIPANT, lostLeader.node, home.getLeader().node);
 
-    PendingResponse commit = startCommit(HOME, add(KEY, 1));
+    PendingResponse commit =
+        submit(home.getLeader().node, createCommit(createId(HOME), add(KEY, 1)));
     assertThat(lostLeader.getStatus().getValidatedIntentCount()).isOne();
     home.getLeader().node.service.updateMap(map);
 
@@ -131,7 +132,7 @@ class DataLossTest extends Scenario {
     TestReplica leader = participant.getLeader();
     homeNode.service.updateLeader(PARTICIPANT, leader.leaderId, leader.term);
 
-    startCommit(HOME, add(KEY, 1));
+    submit(homeNode, createCommit(createId(HOME), add(KEY, 1)));
 
     assertThat(leader.getStatus().getValidatedIntentCount()).isZero();
   }

@@ -63,6 +63,7 @@ final class LossRecovery {
         client,
         plans.values(),
         keptGroups,
+        /* waitingGroups= */ List.of(),
         LossReport.create(shards, client.fetchUnresolvedTransactions(shards)));
   }
 
@@ -70,7 +71,7 @@ final class LossRecovery {
   RecoveryReport executePlan(ConfirmationOptions confirmation, PrintWriter prompt)
       throws InterruptedException {
     if (listAffectedGroups().isEmpty()) {
-      return describePlan();
+      return describeResults(plans, UnresolvedList.getDefaultInstance());
     }
     printWarnings(prompt);
     confirmation.requireConfirmation();
@@ -79,13 +80,19 @@ final class LossRecovery {
     waitForNewestMap();
     refuseOracleIfNodesAreMissing();
     // The intents whose home is recovered settle as soon as it serves.
-    UnresolvedList.Builder unresolved =
-        client.fetchUnresolvedTransactions(listShardsWithLoss(plans.values())).toBuilder();
-    Map<Integer, GroupRecovery> results = sendRequest();
+    UnresolvedList unresolved =
+        client.fetchUnresolvedTransactions(listShardsWithLoss(plans.values()));
+    return describeResults(sendRequest(), unresolved);
+  }
+
+  private RecoveryReport describeResults(
+      Map<Integer, GroupRecovery> results, UnresolvedList earlierList) throws InterruptedException {
+    List<Integer> waitingGroups = client.waitForService(results.values(), keptGroups);
     List<Integer> shards = listShardsWithLoss(results.values());
-    unresolved.mergeFrom(client.fetchUnresolvedTransactions(shards));
+    UnresolvedList unresolved =
+        earlierList.toBuilder().mergeFrom(client.fetchUnresolvedTransactions(shards)).build();
     return RecoveryReport.create(
-        client, results.values(), keptGroups, LossReport.create(shards, unresolved.build()));
+        client, results.values(), keptGroups, waitingGroups, LossReport.create(shards, unresolved));
   }
 
   private Map<Integer, GroupRecovery> sendRequest() throws InterruptedException {
@@ -99,24 +106,16 @@ final class LossRecovery {
     client
         .recoverGroups(client.getReplies().statuses().keySet(), affectedGroups, boundedRequest)
         .forEach((group, result) -> results.merge(group, result, LossRecovery::combineWithPlan));
-    client.refreshReplies();
-    Set<Outcome> successes = Set.of(Outcome.RECOVERED, Outcome.SERVING);
-    if (results.values().stream().allMatch(result -> successes.contains(result.getOutcome()))) {
-      List<Integer> expectedGroups =
-          results.values().stream()
-              .filter(r -> r.getOutcome() == Outcome.RECOVERED || keptGroups.contains(r.getGroup()))
-              .map(GroupRecovery::getGroup)
-              .toList();
-      client.waitUntil(
-          replies -> replies.listGroups(ReplicaStatus::getServing).containsAll(expectedGroups));
-    }
     return results;
   }
 
-  /** A repeated request finds the leader that the first one has installed, and reports no loss. */
+  /** A repeated request finds the leader that the first one has installed, and reports no plan. */
   private static GroupRecovery combineWithPlan(GroupRecovery plan, GroupRecovery result) {
     return plan.getOutcome() == Outcome.PLANNED && result.getOutcome() == Outcome.SERVING
-        ? plan.toBuilder().setOutcome(Outcome.RECOVERED).build()
+        ? plan.toBuilder()
+            .setOutcome(Outcome.RECOVERED)
+            .setEarlierLossEpochSeconds(result.getEarlierLossEpochSeconds())
+            .build()
         : result;
   }
 
@@ -215,11 +214,16 @@ final class LossRecovery {
 
   private List<Integer> listShardsWithLoss(Collection<GroupRecovery> results) {
     return results.stream()
-        .filter(
-            result ->
-                result.getOutcome() == Outcome.PLANNED || result.getOutcome() == Outcome.RECOVERED)
-        .filter(result -> result.getPossibleLoss() && result.getGroup() != metadataGroup)
+        .filter(result -> mayLackCommits(result) && result.getGroup() != metadataGroup)
         .map(GroupRecovery::getGroup)
         .toList();
+  }
+
+  private static boolean mayLackCommits(GroupRecovery result) {
+    // An interrupted run may have discarded commits before its report.
+    return result.getEarlierLossEpochSeconds() != 0
+        || (result.getPossibleLoss()
+            && result.getOutcome() != Outcome.NEEDS_ACCEPTED_LOSS
+            && result.getOutcome() != Outcome.NEEDS_LOST_NODES);
   }
 }

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -7,6 +9,7 @@ import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.raft.Generations;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,9 +67,20 @@ record NodeReplies(
         .toList();
   }
 
-  /** Returns the groups of which no replica serves. */
+  /** Returns the groups of which no replica serves in the newest generation that any reports. */
   List<Integer> listStalledGroups() {
-    Set<Integer> servingGroups = Set.copyOf(listGroups(ReplicaStatus::getServing));
+    Map<Integer, Long> highestTerms =
+        listReplicas().stream()
+            .collect(toMap(ReplicaStatus::getGroup, ReplicaStatus::getTerm, Math::max));
+    // mutation recovery-fenced-leader: replace `highestTerms.getOrDefault(r.getGroup(), 0L)` with
+    // `0`
+    Set<Integer> servingGroups =
+        Set.copyOf(
+            listGroups(
+                r ->
+                    r.getServing()
+                        && !Generations.isEarlier(
+                            r.getTerm(), highestTerms.getOrDefault(r.getGroup(), 0L))));
     return listAllGroups().stream().filter(group -> !servingGroups.contains(group)).toList();
   }
 

@@ -43,7 +43,8 @@ final class RecoveryClient {
   private static final BinaryOperator<GroupRecovery> MERGER =
       BinaryOperator.maxBy(
           Comparator.comparing((GroupRecovery r) -> WORST_OUTCOMES_FIRST.indexOf(r.getOutcome()))
-              .thenComparing(GroupRecovery::getPossibleLoss));
+              .thenComparing(GroupRecovery::getPossibleLoss)
+              .thenComparingLong(GroupRecovery::getEarlierLossEpochSeconds));
 
   private final AdminClient admin;
   private final Map<Integer, String> failuresByNodeId = new ConcurrentSkipListMap<>();
@@ -75,6 +76,35 @@ final class RecoveryClient {
       refreshReplies();
     }
     return true;
+  }
+
+  /**
+   * Returns the groups of results that have a leader, but do not serve. If no other group is
+   * refused, it first gives them time to start. It omits those that wait for a choice of rows.
+   */
+  List<Integer> waitForService(Collection<GroupRecovery> results, List<Integer> keptGroups)
+      throws InterruptedException {
+    List<Integer> ledGroups =
+        results.stream()
+            .filter(r -> r.getOutcome() == Outcome.RECOVERED || r.getOutcome() == Outcome.SERVING)
+            .map(GroupRecovery::getGroup)
+            .toList();
+    refreshReplies();
+    if (ledGroups.size() == results.size()) {
+      waitUntil(_ -> listStalledGroups(ledGroups, keptGroups).isEmpty());
+    }
+    return listStalledGroups(ledGroups, keptGroups);
+  }
+
+  private List<Integer> listStalledGroups(List<Integer> ledGroups, List<Integer> keptGroups) {
+    List<Integer> undecidedGroups =
+        replies.listGroups(
+            r ->
+                (r.getInconsistent() || (r.getQuarantined() && !r.getLacksData()))
+                    && !keptGroups.contains(r.getGroup()));
+    return replies.listStalledGroups().stream()
+        .filter(group -> ledGroups.contains(group) && !undecidedGroups.contains(group))
+        .toList();
   }
 
   /** Returns one sentence for each node on which a call has failed. */

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.cli.common.TerminalText;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -21,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The plan or the result of a recovery.
  *
- * @param groups those that had no leader
+ * @param groups those that had no leader, or in which an earlier run may have lost commits
  * @param inconsistentGroups the groups whose replicas differ, and of which none is kept
  * @param quarantinedGroups the groups that only a quarantined replica could lead
+ * @param waitingGroups the groups that have a leader, but do not serve
  * @param failures the calls that failed; other nodes may have recovered their groups
  * @param loss set if a shard may lose commits
  */
@@ -31,6 +33,7 @@ record RecoveryReport(
     List<GroupResult> groups,
     List<Integer> inconsistentGroups,
     List<Integer> quarantinedGroups,
+    List<Integer> waitingGroups,
     List<String> failures,
     @Nullable LossReport loss) {
   /** See GroupRecovery in admin.proto. */
@@ -39,6 +42,7 @@ record RecoveryReport(
       boolean oracle,
       Outcome outcome,
       boolean possibleLoss,
+      @Nullable String earlierLossTime,
       int sourceNodeId,
       long sourceLastIndex,
       List<Integer> missingNodeIds,
@@ -63,15 +67,18 @@ record RecoveryReport(
         case NO_SOURCE ->
             "refused, because no node that answers has a usable replica%s. Start the missing nodes, or restore a backup."
                 .formatted(describeReplicas());
-        case SERVING -> "serving.";
+        case SERVING -> "no change was needed, %s".formatted(describeLoss());
         case PENDING, UNRECOGNIZED -> "not finished. Run this command again.";
       };
     }
 
     private String describeLoss() {
-      return possibleLoss
-          ? "and COMMITS MAY BE LOST%s.".formatted(describeReplicas())
-          : "which has every commit unless a disk is an old copy.";
+      if (possibleLoss) {
+        return "and COMMITS MAY BE LOST%s.".formatted(describeReplicas());
+      }
+      return earlierLossTime == null
+          ? "which has every commit unless a disk is an old copy."
+          : "but COMMITS MAY BE LOST by the recovery at %s.".formatted(earlierLossTime);
     }
 
     private String describeReplicas() {
@@ -89,18 +96,28 @@ record RecoveryReport(
     }
   }
 
+  /** Waits for the service of the groups that a command without an accepted loss has recovered. */
+  static RecoveryReport createLossless(RecoveryClient client, Collection<GroupRecovery> results)
+      throws InterruptedException {
+    return create(client, results, List.of(), client.waitForService(results, List.of()), null);
+  }
+
   /** keptGroups are the inconsistent groups of which the operator has chosen a replica. */
   static RecoveryReport create(
       RecoveryClient client,
       Collection<GroupRecovery> results,
       List<Integer> keptGroups,
+      List<Integer> waitingGroups,
       @Nullable LossReport loss) {
     NodeReplies replies = client.getReplies();
     int metadataGroup = ShardMap.of(replies.map()).getMetadataGroup();
     List<Integer> ledGroups = replies.listGroups(ReplicaStatus::getServing);
     return new RecoveryReport(
         results.stream()
-            .filter(result -> result.getOutcome() != Outcome.SERVING)
+            .filter(
+                result ->
+                    result.getOutcome() != Outcome.SERVING
+                        || result.getEarlierLossEpochSeconds() != 0)
             .map(
                 result ->
                     new GroupResult(
@@ -108,6 +125,7 @@ record RecoveryReport(
                         result.getGroup() == metadataGroup,
                         result.getOutcome(),
                         result.getPossibleLoss(),
+                        formatEarlierLossTime(result),
                         result.getSourceNodeId(),
                         result.getSourceLastIndex(),
                         result.getMissingNodeIdsList(),
@@ -123,16 +141,24 @@ record RecoveryReport(
                     && !r.getLacksData()
                     && !keptGroups.contains(r.getGroup())
                     && !ledGroups.contains(r.getGroup())),
+        waitingGroups,
         client.listFailures(),
         loss);
+  }
+
+  private static @Nullable String formatEarlierLossTime(GroupRecovery result) {
+    return result.getPossibleLoss() || result.getEarlierLossEpochSeconds() == 0
+        ? null
+        : Instant.ofEpochSecond(result.getEarlierLossEpochSeconds()).toString();
   }
 
   /** Prints this as the command's result, and returns the exit code. */
   int printResult(OutputOptions output) {
     output.printResult(this, formatText());
-    Set<Outcome> successes = Set.of(Outcome.RECOVERED, Outcome.PLANNED);
+    Set<Outcome> successes = Set.of(Outcome.RECOVERED, Outcome.PLANNED, Outcome.SERVING);
     return inconsistentGroups.isEmpty()
             && quarantinedGroups.isEmpty()
+            && waitingGroups.isEmpty()
             && groups.stream().allMatch(group -> successes.contains(group.outcome()))
         ? 0
         : 1;
@@ -166,6 +192,12 @@ record RecoveryReport(
                   + " it has led for 10 s, and run 'cedartx cluster recover --accept-data-loss"
                   + " --keep-node ID' with its node.")
               .formatted(quarantinedGroups));
+    }
+    if (!waitingGroups.isEmpty()) {
+      lines.add(
+          ("Groups %s: not serving, although they have a leader. They may wait for the timestamp oracle, or a recovery"
+                  + " has replaced that leader. Stop the nodes that are listed as lost, and run this command again.")
+              .formatted(waitingGroups));
     }
     if (loss != null) {
       lines.addAll(loss.formatLines());

@@ -76,7 +76,7 @@ final class TrustDiskCommand implements Callable<Integer> {
     }
     var results =
         client.recoverGroups(List.of(nodeId), groups, RecoveryRequest.getDefaultInstance());
-    return RecoveryReport.create(client, results.values(), List.of(), null).printResult(output);
+    return RecoveryReport.createLossless(client, results.values()).printResult(output);
   }
 
   private int fetchEndpointNodeId() {

@@ -46,6 +46,6 @@ final class TrustDisksCommand implements Callable<Integer> {
     }
     var request = RecoveryRequest.newBuilder().setTrustAllDisks(true).build();
     var results = client.recoverGroups(nodeIds, groups, request);
-    return RecoveryReport.create(client, results.values(), List.of(), null).printResult(output);
+    return RecoveryReport.createLossless(client, results.values()).printResult(output);
   }
 }

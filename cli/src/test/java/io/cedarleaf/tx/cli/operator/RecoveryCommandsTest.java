@@ -20,9 +20,11 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.proto.UnresolvedListRequest;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -46,6 +48,8 @@ class RecoveryCommandsTest {
 
   /** The outcomes of the first requests. Later ones succeed. */
   private final Queue<Outcome> nextOutcomes = new ConcurrentLinkedQueue<>();
+
+  private volatile long earlierLossEpochSeconds;
 
   private final Server server =
       Server.builder()
@@ -188,6 +192,31 @@ class RecoveryCommandsTest {
         .contains("Shards [1]: recovered from the log of node 0, and " + DATA_LOSS_WARNING);
   }
 
+  @Test
+  void repeatsTheLossReportOfAnEarlierRun() {
+    earlierLossEpochSeconds = Instant.parse("2027-01-02T03:04:05Z").getEpochSecond();
+
+    Reply reply = runCommand("cluster recover --accept-data-loss --yes");
+
+    assertThat(reply.status()).isZero();
+    assertThat(reply.text())
+        .contains(DATA_LOSS_WARNING + " by the recovery at 2027-01-02T03:04:05Z", "note/7");
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "recovery-fenced-leader",
+      rule = "A leader of a replaced generation does not count as serving.")
+  void failsIfOnlyALeaderOfAnEarlierGenerationServes() {
+    replicas.add(ReplicaStatus.newBuilder().setGroup(1).setTerm(1L << 40).build());
+
+    Reply reply = runCommand("cluster recover --accept-data-loss --yes");
+
+    assertThat(reply.status()).isOne();
+    assertThat(reply.text()).contains("Groups [1]: not serving");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -259,6 +288,7 @@ class RecoveryCommandsTest {
             .addGroupsBuilder()
             .setGroup(group)
             .setOutcome(outcome)
+            .setEarlierLossEpochSeconds(earlierLossEpochSeconds)
             .setPossibleLoss(replica.getBlockedByDataLoss() && outcome != Outcome.SERVING);
         boolean staysStalled =
             request.getDryRun()

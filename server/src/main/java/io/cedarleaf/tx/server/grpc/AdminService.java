@@ -119,14 +119,16 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
 
   @Override
   public void trustDisk(TrustDiskRequest request, StreamObserver<NodeStatus> observer) {
-    var recovery =
-        RecoveryRequest.newBuilder()
-            .setAcceptDataLoss(request.getAcceptDataLoss())
-            .setKeepNodeId(nodeId)
-            .build();
+    // mutation recovery-trust-disk-refusal: replace condition with `false`
+    if (request.getAcceptDataLoss()) {
+      String reason =
+          "TrustDisk refuses accept_data_loss=true; run 'cedartx cluster recover --accept-data-loss' of this release";
+      observer.onError(Status.INVALID_ARGUMENT.withDescription(reason).asException());
+      return;
+    }
     runOnLoops(
         "declared this node's disk current",
-        loop -> loop.recoverGroups(recovery, _ -> {}),
+        loop -> loop.recoverGroups(RecoveryRequest.getDefaultInstance(), _ -> {}),
         observer);
   }
 

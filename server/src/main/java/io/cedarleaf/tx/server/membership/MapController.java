@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.raft.Generations;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import io.cedarleaf.tx.server.proto.CommandResult;
@@ -178,8 +179,9 @@ final class MapController {
       // A lost node may have stored another map under the next version.
       return map;
     }
-    // mutation loss-map-skip: replace `LOSS_VERSION_SKIP` with `1`
-    var editor = new MapEditor(map, map.getVersion() + (followsLoss ? LOSS_VERSION_SKIP : 1));
+    // mutation loss-map-skip: replace `followsLoss` with `false`
+    var editor =
+        new MapEditor(map, followsLoss ? chooseVersionAfterLoss(map) : map.getVersion() + 1);
     lossReports.values().forEach(editor::putLoss);
     lossReports.clear();
     moveResults.values().forEach(result -> finishMove(editor, result));
@@ -207,6 +209,14 @@ final class MapController {
       lastPlanInput = editor.getMap().getVersion() == map.getVersion() ? input : null;
     }
     return editor.getMap();
+  }
+
+  /** The maps of two recoveries that share no replica get the same order as their terms. */
+  private long chooseVersionAfterLoss(ClusterMap map) {
+    // mutation loss-map-order: replace `Generations.getLossOrdinal(lossTerm)` with `0`
+    return Math.max(
+        map.getVersion() + LOSS_VERSION_SKIP,
+        Generations.getLossOrdinal(lossTerm) * LOSS_VERSION_SKIP);
   }
 
   private static void finishMove(MapEditor editor, MoveResult result) {

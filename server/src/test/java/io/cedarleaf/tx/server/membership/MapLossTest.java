@@ -39,6 +39,23 @@ class MapLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-map-order",
+      rule = "The maps of disjoint recoveries have the order of their loss terms.")
+  void replacesTheMapOfAnEarlierDisjointRecovery() {
+    long laterTerm = LOSS_TERM + (1L << 30);
+    ClusterMap earlier = planMap(map, LOSS_TERM, createLossReport(METADATA_GROUP));
+    MembershipMessage.Builder report = createLossReport(METADATA_GROUP).toBuilder();
+    report.getLossReportBuilder().setLossTerm(laterTerm);
+
+    ClusterMap later = planMap(map, laterTerm, report.build());
+
+    assertThat(
+            MapChanges.applyChange(earlier, MapChanges.createChange(later, earlier.getVersion())))
+        .isEqualTo(later);
+  }
+
+  @Test
   void reusesNoVersionBeforeItsOwnLossIsRecorded() {
     assertThat(planMap(map, LOSS_TERM, createLossReport(SHARD))).isEqualTo(map);
   }

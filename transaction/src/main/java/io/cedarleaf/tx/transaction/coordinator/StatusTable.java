@@ -299,9 +299,7 @@ public final class StatusTable {
         Command.newBuilder().setFinish(finish),
         () -> {
           context.countEvent(Event.ofAbort(abort.getReason()));
-          notifyShards(
-              Call.newBuilder().setDropIntents(finish.getId()).setHomeTerm(leadership.term).build(),
-              shards);
+          notifyShards(Call.newBuilder().setDropIntents(finish.getId()).build(), shards);
           markFinal(status, fingerprint, 0, abort);
         },
         () -> markUndecided(status));

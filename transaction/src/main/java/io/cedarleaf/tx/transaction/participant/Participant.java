@@ -7,7 +7,6 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.raft.Generations;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -236,17 +235,15 @@ public final class Participant {
   }
 
   /** Drops whatever this shard holds of a transaction whose record is ABORTED. */
-  public void resolveAbort(TransactionId transactionId, long homeTerm) {
+  public void resolveAbort(TransactionId transactionId) {
     RemoteValidation running = validations.get(transactionId.getHigh(), transactionId.getLow());
     if (running != null) {
       running.cancel();
     }
     Intent intent = validator.claims.findIntent(transactionId.getHigh(), transactionId.getLow());
-    // mutation loss-earlier-abort: replace `homeTerm` with `Long.MAX_VALUE`
     if (intent == null) {
       dropStagedIntents(transactionId);
-    } else if (!Generations.isEarlier(homeTerm, intent.attemptTerm)) {
-      // A later generation of the home has lost the ABORTED record, and may have committed the ID.
+    } else {
       intent.runWhenApplied(
           () -> validator.settler.proposeResolution(intent, 0, /* isFinal= */ true));
     }

@@ -169,7 +169,8 @@ public final class Messenger {
         .wrap(buffer, 0)
         .groupNumber(group)
         .callId(callId)
-        .term(context.getLossTerm(group))
+        .term(0)
+        .lossVersion(context.map.getLossVersion())
         .callerLoopIndex((short) environment.getLoopIndex())
         .messageType(type)
         .load((short) 0);
@@ -181,6 +182,7 @@ public final class Messenger {
         .groupNumber(responder.group())
         .callId(responder.callId())
         .term(responder.term())
+        .lossVersion(context.map.getLossVersion())
         .callerLoopIndex((short) NO_LOOP)
         .messageType(type)
         .load((short) context.congestion.getLoad());

@@ -76,6 +76,11 @@ public final class TransactionMessage {
     return header.term();
   }
 
+  /** Returns the loss version of the sender's map. */
+  public long getLossVersion() {
+    return header.lossVersion();
+  }
+
   /** Returns the load in percent of the loop that sent a reply. */
   int getLoad() {
     return header.load();

@@ -88,7 +88,7 @@ final class ExpectedData {
     TransactionId id = generateId(shard);
     var _ = client.stage(id, 0, put);
     stagedPutsByShard.put(shard, new StagedPut(id, put));
-    commitSteps(generateId(shard), List.of(Steps.check(put.getKey(), Versions.ofTimestamp(1))));
+    commitSteps(generateId(shard), List.of(Steps.check(put.getKey(), Versions.ofTimestamp(2))));
   }
 
   /** Starts to read all of shard. The result fails on a wrong answer, and is false if refused. */

@@ -42,7 +42,7 @@ public final class StrandedSaves {
   private static final int SAVE_COUNT = DECIDED_COUNT + STAGED_INTENT_COUNT + UNDECIDED_COUNT;
   private static final int BATCH_SIZE = 500;
   private static final ByteString VALUE = ByteString.copyFrom(new byte[100]);
-  private static final Version STALE_VERSION = Version.newBuilder().setTimestamp(1).build();
+  private static final Version STALE_VERSION = Version.newBuilder().setTimestamp(2).build();
 
   private final List<String> homePartitions = new ArrayList<>();
   private final List<String> participantPartitions = new ArrayList<>();

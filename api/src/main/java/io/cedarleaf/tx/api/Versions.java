@@ -2,7 +2,6 @@ package io.cedarleaf.tx.api;
 
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.api.proto.Version;
-import org.jspecify.annotations.Nullable;
 
 /** Creates versions and converts them to and from text. */
 public final class Versions {
@@ -25,7 +24,12 @@ public final class Versions {
   public static String formatVersion(Version version) {
     return switch (version.getKindCase()) {
       case TIMESTAMP -> Long.toString(version.getTimestamp());
-      case ABSENT_SINCE -> ABSENT_SINCE_PREFIX + version.getAbsentSince();
+      case ABSENT_SINCE ->
+          ABSENT_SINCE_PREFIX
+              + version.getAbsentSince()
+              + (version.getClusterId().isEmpty()
+                  ? ""
+                  : CLUSTER_ID_SEPARATOR + version.getClusterId());
       case ABSENT -> "absent";
       case ANY -> "any";
       case KIND_NOT_SET -> "";
@@ -34,20 +38,21 @@ public final class Versions {
 
   /** Formats version for a reply of the cluster clusterId, which a snapshot must name. */
   public static String formatVersion(Version version, String clusterId) {
-    String text = formatVersion(version);
-    return version.hasAbsentSince() ? text + CLUSTER_ID_SEPARATOR + clusterId : text;
+    return formatVersion(addClusterId(version, clusterId));
   }
 
-  /** Returns the cluster that text, a valid version, names, or null if it names none. */
-  public static @Nullable String findClusterId(String text) {
-    int separatorIndex = text.indexOf(CLUSTER_ID_SEPARATOR);
-    return separatorIndex < 0 ? null : text.substring(separatorIndex + 1);
+  /** Returns version with clusterId, if it holds a snapshot. */
+  public static Version addClusterId(Version version, String clusterId) {
+    return version.hasAbsentSince() ? version.toBuilder().setClusterId(clusterId).build() : version;
   }
 
-  /**
-   * Parses the result of formatVersion, except for {@link #findClusterId}. An error message refers
-   * to text as fieldName.
-   */
+  public static Version removeClusterId(Version version) {
+    return version.getClusterId().isEmpty()
+        ? version
+        : version.toBuilder().clearClusterId().build();
+  }
+
+  /** Parses the result of formatVersion. An error message refers to text as fieldName. */
   public static Version parseVersion(String fieldName, String text) {
     if (text.equals("absent")) {
       return ABSENT;
@@ -65,6 +70,7 @@ public final class Versions {
           "%s is \"%.64s\"; expected a version returned by a read, \"absent\" or \"any\""
               .formatted(fieldName, text));
     }
-    return absent ? ofAbsentSince(timestamp) : ofTimestamp(timestamp);
+    String clusterId = separatorIndex < 0 ? "" : text.substring(separatorIndex + 1);
+    return absent ? addClusterId(ofAbsentSince(timestamp), clusterId) : ofTimestamp(timestamp);
   }
 }

@@ -46,12 +46,17 @@ public final class CedartxClient implements AutoCloseable {
   private final ClientOptions options;
   private final ClientEnvironment environment;
   private final Dispatcher dispatcher;
+  private final VersionScope versionScope;
 
   /** Creates a client that uses no thread, socket, clock or randomness but environment's. */
   public CedartxClient(ClientOptions options, ClientEnvironment environment) {
     this.options = options;
     this.environment = environment;
     dispatcher = new Dispatcher(options, environment);
+    versionScope =
+        new VersionScope(
+            dispatcher::getClusterId,
+            request -> options.interceptor().intercept(request, dispatcher::submit));
     environment.transport().start(dispatcher);
   }
 
@@ -88,7 +93,7 @@ public final class CedartxClient implements AutoCloseable {
    * call. A non-zero timeout_millis replaces the client's timeout; request_id is ignored.
    */
   public CompletableFuture<Response> execute(Request request) {
-    return options.interceptor().intercept(request, dispatcher::submit);
+    return versionScope.executeRequest(request);
   }
 
   /** Returns a new ID whose home is the shard of partition, which the transaction should write. */
@@ -308,6 +313,10 @@ public final class CedartxClient implements AutoCloseable {
   @Override
   public void close() {
     dispatcher.close();
+  }
+
+  VersionScope getVersionScope() {
+    return versionScope;
   }
 
   ClientOptions getOptions() {

@@ -88,8 +88,7 @@ final class ResumePoint {
     // mutation client-resume-extension: replace condition with `false`
     if (submittedCounts.last() < stagedSteps.size()
         && steps.size() > stagedSteps.size()
-        && steps
-            .subList(0, stagedSteps.size())
+        && Lists.transform(steps.subList(0, stagedSteps.size()), VersionScope::removeClusterId)
             .equals(Lists.transform(stagedSteps, StagedStep::getStep))) {
       return new InvalidRequestException(
           code,

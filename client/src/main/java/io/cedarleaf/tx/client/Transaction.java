@@ -322,7 +322,10 @@ public final class Transaction {
         timestamp ->
             new PagedRead(client, timestamp, PagedRead.NO_ENTRY_LIMIT, Map.of())
                 .scanRange(scan.toBuilder(), storedLimit),
-        result -> buffer.applyScan(scan, result, stepCount, validated));
+        result ->
+            buffer.applyScan(scan, result, stepCount, validated).stream()
+                .map(client.getVersionScope()::addClusterId)
+                .toList());
   }
 
   /**

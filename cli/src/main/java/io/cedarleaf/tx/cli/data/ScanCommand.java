@@ -2,8 +2,8 @@ package io.cedarleaf.tx.cli.data;
 
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.wire.SnapshotGuard;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.server.json.SnapshotGuard;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;

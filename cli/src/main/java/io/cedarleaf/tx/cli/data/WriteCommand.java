@@ -12,8 +12,8 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.api.wire.SnapshotGuard;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.server.json.SnapshotGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -181,10 +181,7 @@ public abstract class WriteCommand extends DataCommand {
 
     Version parseVersion(SnapshotGuard guard) {
       Version version = Versions.parseVersion("--expected-version", text);
-      if (version.hasAbsentSince()) {
-        guard.recordSnapshot(() -> "--expected-version", Versions.findClusterId(text));
-      }
-      return version;
+      return guard.recordVersion(() -> "--expected-version", version);
     }
   }
 }

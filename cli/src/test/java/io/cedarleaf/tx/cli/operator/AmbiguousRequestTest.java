@@ -5,6 +5,7 @@ import static io.cedarleaf.tx.cli.operator.TestCluster.formatPut;
 import static io.cedarleaf.tx.cli.operator.TestCluster.runCommand;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Headers;
@@ -14,6 +15,7 @@ import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
@@ -21,18 +23,24 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
 import io.cedarleaf.tx.client.BlockingClient;
 import io.cedarleaf.tx.client.BlockingTransaction;
 import io.cedarleaf.tx.client.ClusterIdHeader;
 import io.cedarleaf.tx.client.Credentials;
+import io.cedarleaf.tx.client.SnapshotExpiredException;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -135,6 +143,81 @@ class AmbiguousRequestTest {
 
     String ownPut = formatPut("note/foreign", "text", readVersion(cluster, "note/foreign"));
     assertThat(cluster.commit(0, "foreign", ownPut).status()).isEqualTo(200);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "client-foreign-version",
+      rule = "A Java client sends no condition with another cluster's version of an absent key.")
+  void javaVersionOfAnotherClusterPassesNoCondition() throws Exception {
+    Key key = Steps.key("note/java", "");
+    try (var foreignClient = BlockingClient.connect(foreignCluster.getEndpoint(0));
+        var newClient = BlockingClient.connect(cluster.getEndpoint(0))) {
+      // With a snapshot that this cluster has issued, only the cluster ID can cause a refusal.
+      Version version =
+          foreignClient.read(List.of(key)).getRecords(0).getVersion().toBuilder()
+              .setAbsentSince(takeSnapshot())
+              .build();
+      Version parsed = Versions.parseVersion("version", Versions.formatVersion(version));
+      Step put = Steps.put(key, ByteString.EMPTY, parsed);
+      TransactionId id = client.generateId("note/java");
+
+      for (ThrowingCallable call :
+          List.<ThrowingCallable>of(
+              () -> newClient.commit(id, List.of(APPEND, put)),
+              () -> client.commit(id, List.of(APPEND, put)),
+              () -> client.stage(id, 1, put),
+              () -> client.stage(id, 0, List.of(APPEND, put), Duration.ZERO))) {
+        assertThatThrownBy(call)
+            .isInstanceOf(SnapshotExpiredException.class)
+            .hasMessageContainingAll("steps[1].expected_version was read in", clusterId);
+      }
+      assertThat(client.inspect(id, false).getStatus()).isEqualTo(TransactionStatus.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void javaVersionPassesInAnotherClientOfItsCluster() throws Exception {
+    Key key = Steps.key("note/shared", "");
+    Version version = client.read(List.of(key)).getRecords(0).getVersion();
+    List<Step> steps = List.of(Steps.put(key, ByteString.EMPTY, version));
+    TransactionId id = client.generateId(steps);
+    try (var newClient = BlockingClient.connect(cluster.getEndpoint(0))) {
+      Outcome outcome = newClient.commit(id, steps);
+
+      // After a restore, the outcome is in a cluster with another ID than the version's.
+      Step resent = Steps.put(key, ByteString.EMPTY, Versions.addClusterId(version, "source"));
+      assertThat(client.commit(id, List.of(resent)).getCommitTimestamp())
+          .isEqualTo(outcome.getCommitTimestamp());
+    }
+  }
+
+  /** The limit that the fault model in docs/guarantees.md states. */
+  @Test
+  void plainSnapshotOfAnotherClusterPassesIfItHasTheResidue() {
+    Key key = Steps.key("range/limit", "item");
+    client.commit(
+        client.generateId("range/limit"), List.of(Steps.put(key, ByteString.EMPTY, Versions.ANY)));
+    long firstSnapshot = takeSnapshot();
+    long lastSnapshot = firstSnapshot + (Timestamps.RESIDUE_COUNT - 1) * Timestamps.ORACLE_SPACING;
+    assertThat(takeSnapshot()).isGreaterThan(lastSnapshot);
+
+    // A foreign scan, which does not show key, can return any of these snapshots.
+    List<TransactionStatus> statuses =
+        LongStream.iterate(
+                firstSnapshot,
+                snapshot -> snapshot <= lastSnapshot,
+                snapshot -> snapshot + Timestamps.ORACLE_SPACING)
+            .mapToObj(snapshot -> Steps.checkRange(key.getPartition(), "", snapshot))
+            .map(
+                check ->
+                    executeUnary(
+                            ClusterIdHeader.attachHeader(channel, clusterId), createCommit(check))
+                        .getOutcome()
+                        .getStatus())
+            .toList();
+
+    assertThat(statuses).hasSize(16).containsOnlyOnce(TransactionStatus.COMMITTED);
   }
 
   /** After a restore, the outcome is in a cluster with another ID than the token's. */

@@ -132,11 +132,14 @@ class SingleEndpointTest {
     Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
     List<String> command =
         JavaCommands.createJavaCommand(List.of("-Djdk.net.hosts.file=" + hostsFile));
-    command.addAll(createArguments("admin", "status --endpoints=unknown.invalid:7400"));
+    String clusterId = runCommand("status --json").getField("/cluster_id");
+    command.addAll(
+        createArguments(
+            "admin", "status --endpoints=unknown.invalid:7400 --cluster-id=" + clusterId));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-        .contains("is no majority")
+        .contains("4 of 4 serving")
         .doesNotContain("Exception");
   }
 

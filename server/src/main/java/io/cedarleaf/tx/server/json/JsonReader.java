@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.api.wire.SnapshotGuard;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -182,10 +183,7 @@ public final class JsonReader {
     } catch (InvalidRequestException exception) {
       throw createValueError(expectedForm);
     }
-    if (version.hasAbsentSince()) {
-      guard.recordSnapshot(this::getPath, Versions.findClusterId(text));
-    }
-    return version;
+    return guard.recordVersion(this::getPath, version);
   }
 
   InvalidRequestException createValueError(String expectedForm) {

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.wire.RequestValidator;
+import io.cedarleaf.tx.api.wire.SnapshotGuard;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;

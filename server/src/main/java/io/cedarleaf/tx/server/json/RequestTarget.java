@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.wire.SnapshotGuard;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.List;

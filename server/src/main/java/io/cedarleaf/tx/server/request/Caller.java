@@ -6,10 +6,10 @@ import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.api.wire.SnapshotGuard;
 import io.cedarleaf.tx.api.wire.StageView;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.api.wire.ViewList;
-import io.cedarleaf.tx.server.json.SnapshotGuard;
 import io.cedarleaf.tx.server.security.Grant;
 import org.jspecify.annotations.Nullable;
 

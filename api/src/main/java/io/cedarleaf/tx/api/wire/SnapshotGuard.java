@@ -1,23 +1,24 @@
-package io.cedarleaf.tx.server.json;
+package io.cedarleaf.tx.api.wire;
 
 import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 
+import com.google.common.base.Strings;
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.api.wire.RequestValidator;
+import io.cedarleaf.tx.api.proto.Version;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies that the snapshots in the conditions of one HTTP request or command come from the
- * cluster that executes it. The timestamp alone does not show that. See
- * journal/unambiguous-requests.md.
+ * Verifies that the snapshots in the conditions of one request come from the cluster that executes
+ * it. The timestamp alone does not show that. See journal/unambiguous-requests.md.
  */
 public final class SnapshotGuard {
   private final Supplier<String> clusterIdSupplier;
@@ -39,6 +40,14 @@ public final class SnapshotGuard {
     this.clusterIdParameter = clusterIdParameter;
   }
 
+  /** Records the snapshot of version, if it has one. Returns version without its cluster ID. */
+  public Version recordVersion(Supplier<String> fieldName, Version version) {
+    if (version.hasAbsentSince()) {
+      recordSnapshot(fieldName, Strings.emptyToNull(version.getClusterId()));
+    }
+    return Versions.removeClusterId(version);
+  }
+
   /** sourceClusterId is the cluster that the snapshot itself names, if any. */
   public void recordSnapshot(Supplier<String> fieldName, @Nullable String sourceClusterId) {
     if (hasUnverifiedSnapshot()) {
@@ -50,11 +59,8 @@ public final class SnapshotGuard {
       snapshotError =
           new InvalidRequestException(
               RefusalCode.SNAPSHOT_EXPIRED,
-              "%s was read in cluster %s, but this is cluster %s; read the key again here, or correct the endpoint"
-                  .formatted(
-                      fieldName.get(),
-                      JsonReader.abbreviateText(sourceClusterId),
-                      clusterIdSupplier.get()));
+              "%s was read in cluster %.64s, but this is cluster %s; read the key again here, or correct the endpoint"
+                  .formatted(fieldName.get(), sourceClusterId, clusterIdSupplier.get()));
     }
   }
 

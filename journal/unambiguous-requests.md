@@ -38,7 +38,24 @@ The TypeScript client treats versions as opaque, and sends the header with the p
 
 The ID is removed at the entry node, so digests, fingerprints and log entries are unchanged. A save on a checked stream costs one more branch.
 
-What remains is a program that states the wrong cluster: it reads through a client of one cluster, and gives the plain snapshot to a client of another. The node receives the bytes of a correct 0.7.0 client. The residue test stays for that case, and catches every snapshot of a restore's source and 15 in 16 others.
+## Versions and snapshots in the clients
+
+A checked stream proves the client's cluster, but not where a condition came from. A Java `Version` that was read through one cluster's client passed in another's 1 time in 16, and `Versions.parseVersion` even dropped the ID of an HTTP token. The node cannot see that, but the client can.
+
+| Option | Verdict |
+|---|---|
+| Nodes send the ID in `Version` to new clients only | Needs a capability header, and a comparison on the save path of each node |
+| A client accepts only snapshots that it has read itself | Breaks a version that a device returns to another application server |
+| The Java client adds the ID to each absent version that it reads, and verifies and removes it in conditions | Chosen, as `VersionScope`. It runs the `SnapshotGuard` of HTTP, so a resent commit gets its outcome after a restore. Nodes, interceptors and histories see no change |
+
+Both clients also add the ID to the version that a transaction's scan shows for a key that it has created. A save without such a version costs one pass over its steps in the client, with no allocation.
+
+What remains is a bare number, as in `check_range`, and it is a stated limit of the fault model. These two histories give the client and the nodes of cluster A the same inputs:
+
+1. Process P scans a range in A at snapshot S, and hands the result to process Q. Q commits to A with `check_range` at S. That must commit.
+2. Another program scans that range in A at S, and discards the result. P scans cluster B, whose oracle has issued S too, and hands that result to Q, which makes the same call.
+
+Only P knows the difference, and it has discarded it. More cluster bits in a timestamp, or an oracle that remembers what it has issued, would make the second history rarer, but not impossible. A required cluster ID beside each number would break the 0.7.0 clients, and a program can copy that ID from the wrong client as easily. The residue test stays, and catches every snapshot of a restore's source and 15 in 16 others. `AmbiguousRequestTest#plainSnapshotOfAnotherClusterPassesIfItHasTheResidue` tries all 16.
 
 ## Mistakes
 

@@ -215,10 +215,28 @@ test("a new client serves while a node that it lists by an alias is down", async
   assert.equal((await addOne(client, createKey())).status, "COMMITTED");
 });
 
-for (const state of ["DECOMMISSIONED", "ACTIVE"]) {
-  test(`a dead foreign node in the state ${state} accounts for no silent endpoint`, async () => {
+test("the version of a key that a transaction has created passes only in its cluster", async () => {
+  const key = createKey();
+  const transaction = new CedartxClient({ endpoints: [foreign.origin] }).begin();
+  transaction.put(key, "text", "absent");
+  const [record] = await transaction.scan(key.partition);
+  assert.ok(record);
+  const commitTo = (origin: string) =>
+    new CedartxClient({ endpoints: [origin] }).commit(generateId(), [
+      { op: "check", ...key, expected_version: record.version },
+    ]);
+  await assert.rejects(commitTo(intended.origin), { message: /was read in cluster/ });
+  assert.equal((await commitTo(foreign.origin)).status, "COMMITTED");
+});
+
+for (const [description, state, extraEndpoints] of [
+  ["decommissioned", "DECOMMISSIONED", []],
+  ["active", "ACTIVE", []],
+  ["itself an endpoint", "ACTIVE", ["http://dead.invalid:1", getAlias(intended.origin)]],
+] as const) {
+  test(`a dead foreign node that is ${description} accounts for no silent endpoint`, async () => {
     const client = new CedartxClient({
-      endpoints,
+      endpoints: [...endpoints, ...extraEndpoints],
       timeoutMillis: 2000,
       fetch: async (url, request) => {
         if (!(url as string).startsWith(`${foreign.origin}/`))

@@ -16,6 +16,8 @@ The other variants stayed open until the fourth fix, for callers that omit the h
 
 **Fourth fix.** A snapshot in a condition must [come with its cluster's ID](../unambiguous-requests.md), in the token or in the call.
 
-**Tests.** `RestoreTest#sourceSnapshotPassesNoAbsenceConditionAndIsNotStaged` and `#clusterThatWasNeverRestoredRefusesASnapshotWithAnotherResidue` failed before their fixes, as did `ResidueStartTest`. `AmbiguousRequestTest` covers the fourth over HTTP, gRPC and the commands. It replaces an expected failure in `RestoreTest`, which entered below the client port.
+**Fifth fix.** A Java `Version` was still a bare snapshot, and passed in another cluster's client 1 time in 16. It [now names its cluster](../unambiguous-requests.md#versions-and-snapshots-in-the-clients) too. A number that a program carries to another cluster is a limit of the fault model.
+
+**Tests.** `RestoreTest#sourceSnapshotPassesNoAbsenceConditionAndIsNotStaged` and `#clusterThatWasNeverRestoredRefusesASnapshotWithAnotherResidue` failed before their fixes, as did `ResidueStartTest`. `AmbiguousRequestTest` covers the fourth and fifth over HTTP, gRPC and the commands. It replaces an expected failure in `RestoreTest`, which entered below the client port.
 
 **Cost.** A snapshot that a caller computes, in place of one that the cluster has issued or a commit timestamp, is usually refused as expired. A tick reply has 8 more bytes, and an entry of the oracle 9.

@@ -56,6 +56,7 @@ export interface ClientOptions {
 
 /** A client of one cluster. Use one per process; it needs no closing. */
 export class CedartxClient {
+  readonly #binding: ClusterBinding;
   readonly #dispatcher: Dispatcher;
   readonly #hotSlots = new HotSlots();
   readonly #runTimeoutMillis: number;
@@ -92,6 +93,7 @@ export class CedartxClient {
       clusterId,
       Math.min(PROBE_TIMEOUT_MILLIS, timeoutMillis / 3),
     );
+    this.#binding = binding;
     this.#dispatcher = new Dispatcher(
       origins.map((origin) => new Endpoint(origin, options.fetch ?? fetchOverHttp1, binding)),
       binding,
@@ -148,6 +150,11 @@ export class CedartxClient {
         await sleep(delayMillis);
       }
     }
+  }
+
+  /** Returns the ID of the only cluster that can serve this client, or undefined while it is unknown. */
+  getClusterId(): string | undefined {
+    return this.#binding.getClusterId();
   }
 
   /** Starts a transaction whose commit reports a conflict instead of rerunning. */

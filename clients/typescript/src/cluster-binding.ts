@@ -60,6 +60,11 @@ export class ClusterBinding {
     );
   }
 
+  /** Returns undefined before the first answer. */
+  getClusterId(): string | undefined {
+    return this.#clusterId;
+  }
+
   /** Stops waiting for origin, which has answered or failed. */
   recordProbeEnd(origin: string): void {
     this.#pendingOrigins.delete(origin);

@@ -78,7 +78,7 @@ export class StepBuffer {
   /** Returns the records of a scan of range as the first stepCount steps change them. */
   applyScan(
     range: RangeStep,
-    { reverse, limit }: ScanOptions,
+    { reverse, limit, clusterId }: ScanOptions & { clusterId: string },
     stored: KeyRecord[],
     stepCount: number,
     validated: boolean,
@@ -89,7 +89,7 @@ export class StepBuffer {
         records.set(state, {
           ...state.key,
           kind: "absent",
-          version: formatAbsentSince(range.snapshot),
+          version: `${formatAbsentSince(range.snapshot)}:${clusterId}`,
         });
       }
     }

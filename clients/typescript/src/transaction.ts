@@ -156,7 +156,8 @@ export class Transaction {
       (snapshot) => scanRange(this.#client, partition, { ...storedOptions, snapshot }, storedLimit),
       ({ snapshot, records }) => {
         const range: RangeStep = { op: "check_range", partition, prefix, start, end, snapshot };
-        return this.#buffer.applyScan(range, { reverse, limit }, records, stepCount, validated);
+        const view = { reverse, limit, clusterId: this.#client.getClusterId() ?? "" };
+        return this.#buffer.applyScan(range, view, records, stepCount, validated);
       },
     );
     return keys_only

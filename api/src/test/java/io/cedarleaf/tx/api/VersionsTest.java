@@ -8,7 +8,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"absent", "any", "1", "9223372036854775807", "absent@4096"})
+  @ValueSource(
+      strings = {"absent", "any", "1", "9223372036854775807", "absent@4096", "absent@4096:cluster"})
   void formatsWhatItParses(String text) {
     assertThat(Versions.formatVersion(Versions.parseVersion("version", text))).isEqualTo(text);
   }

@@ -92,7 +92,7 @@ public final class RetentionCommand implements Callable<Integer> {
             """
         This purges from cluster %s the outcome of every transaction whose ID is
         a version 7 UUID created before %s, and from then on each one older than %s.
-        The outcome of a commit is kept until that period has also passed since the commit.
+        An outcome is kept until that period has also passed since the commit or abort.
         A client that resends or queries such an ID gets EXPIRED, and cannot learn whether it
         committed. --off does not bring purged outcomes back.
         """,

@@ -30,9 +30,11 @@ record NodeRoute(int nodeId, String address, @Nullable Integer nextHopId) {
   static List<NodeRoute> listRoutes(ClusterMap map, int nodeId, List<String> endpoints) {
     List<NodeRoute> routes = new ArrayList<>();
     routes.add(new NodeRoute(nodeId, map.getNodes(nodeId).getClientAddress(), null));
+    // mutation command-relay-routes: delete statement
     endpoints.stream()
         .limit(MAX_ENDPOINT_COUNT)
         .forEach(endpoint -> routes.add(new NodeRoute(nodeId, endpoint, nodeId)));
+    // mutation command-relay-routes: delete statement
     IntStream.range(1, map.getNodesCount())
         .map(offset -> (nodeId + offset) % map.getNodesCount())
         .filter(id -> map.getNodes(id).getState() != MemberState.DECOMMISSIONED)

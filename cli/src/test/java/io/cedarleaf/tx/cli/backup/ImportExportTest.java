@@ -198,6 +198,17 @@ class ImportExportTest {
   }
 
   @Test
+  void importsALogWithoutEntries() throws IOException {
+    Path file = writeFile("{'partition':'trimmed','entries':[]}");
+    runOn(cluster, "import", file).parseJson();
+    runOn(cluster, "import", file).parseJson();
+
+    JsonNode record = runOn(cluster, "get", "trimmed").parseJson().at("/records/0");
+    assertThat(record.get("kind").asString()).isEqualTo("log");
+    assertThat(record.get("entries")).isEmpty();
+  }
+
+  @Test
   void refusesEmptyInput() throws IOException {
     runOn(cluster, "import", writeFile("\n")).assertFailure("has no records");
   }

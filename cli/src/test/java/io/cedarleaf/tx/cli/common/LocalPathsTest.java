@@ -1,8 +1,10 @@
 package io.cedarleaf.tx.cli.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.cli.Main;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -27,6 +29,9 @@ class LocalPathsTest {
       strings = {
         "backup s3://bucket/nightly",
         "backup backups@archive:/nightly",
+        "backup backups@archive:nightly",
+        "backup 10.0.0.12:2027-01-09",
+        "backup s3:bucket/nightly",
         "restore gs://bucket/nightly",
         "export file:///tmp/notes.jsonl",
         "import https://archive/notes.jsonl",
@@ -55,8 +60,25 @@ class LocalPathsTest {
     assertThat(process.waitFor()).isNotZero();
   }
 
+  @Test
+  @DetectsMutation(
+      name = "command-remote-path",
+      rule = "No command takes a URL or a remote path for a local one.")
+  void refusesRemotePath() {
+    assertThatThrownBy(() -> LocalPaths.parsePath("archive:nightly"))
+        .hasMessageContainingAll("archive:nightly", "./");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"nightly", "/backups/s3:/a", "./s3:/a", "2027-01-09T12:00:00/a", "-"})
+  @ValueSource(
+      strings = {
+        "nightly",
+        "nightly-12:00",
+        "/backups/s3:/a",
+        "./s3:/a",
+        "2027-01-09T12:00:00/a",
+        "-"
+      })
   void acceptsLocalPath(String argument) {
     assertThat(LocalPaths.parsePath(argument)).isEqualTo(Path.of(argument));
   }

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.cli.common.JavaCommands;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
 import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
@@ -95,11 +96,25 @@ class SingleEndpointTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "command-relay-routes",
+      rule = "A command reaches each node through any one endpoint.")
   void drainsOnlyTheNamedNode() {
     assertThat(runCommand("node drain --node=2").text()).contains("Node 2 leads no group");
     assertThat(listDrainingIds()).containsExactly(2);
     assertThat(runCommand("node drain --node=2 --cancel").status()).isZero();
     assertThat(listDrainingIds()).isEmpty();
+  }
+
+  @Test
+  void importsRecords() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("import.jsonl"),
+            "{\"partition\": \"imported\", \"value\": \"text\"}");
+
+    assertThat(runCommand("import " + file).text()).contains("1 written");
+    assertThat(runCommand("get imported").text()).contains("value=\"text\"");
   }
 
   @Test

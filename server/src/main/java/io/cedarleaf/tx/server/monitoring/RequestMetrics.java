@@ -85,6 +85,8 @@ public final class RequestMetrics {
   public void recordResponse(ClientResponse clientResponse, long latencyNanos) {
     Response response = clientResponse.getMessage();
     Request.BodyCase type = clientResponse.getRequestType();
+    // mutation status-unknown-failure: replace condition with `response.hasRefusal() &&
+    // isClusterFailure(type, response)`
     if (isClusterFailure(type, response)) {
       failedResponseCount.increment();
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.TextFormat;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.proto.NodeReport;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,9 @@ class RequestMetricsTest {
           READ, refusal { code: UNAVAILABLE }, 1
           READ, refusal { code: INVALID_ARGUMENT }, 0
           """)
+  @DetectsMutation(
+      name = "status-unknown-failure",
+      rule = "The status page counts an unknown outcome as a failed request.")
   void countsOnlyFailuresThatTheClusterCauses(
       Request.BodyCase type, String responseText, long expectedFailureCount)
       throws TextFormat.ParseException {

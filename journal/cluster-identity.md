@@ -29,3 +29,12 @@ An earlier review rejected the majority because a foreign cluster can have it. T
 ## Tests
 
 `ClusterBindingTest#clusterWithAtMostHalfOfTheEndpointsReceivesNothing` tries every list of six addresses of two clusters, two of them aliases, with every non-empty subset answering: 665 cases. The stated limit has `#usesAForeignClusterWithMostEndpointsUnlessTheClusterIdIsSet`, its counterpart in `tests/cluster-id.test.ts`, and `JoinerTest#newMachineJoinsAForeignClusterThatHasMostAddresses`.
+
+An independent tester, a model, then ran two real clusters of three nodes. Each client got all 63 lists of four node addresses and two proxies, in four states: all up; one cluster paused; one killed, with a node of the other; one node and its proxy down.
+
+| Clients | Commits to a cluster with at most half of the list, of 252 attempts |
+|---|---|
+| Java and TypeScript of this release | 0 each |
+| Java and TypeScript of 0.7.0 | 40 each, so only an upgrade of the client closes W26 |
+
+A proxy that switched between the clusters under running clients of both releases led no commit to the other cluster. A node with an empty disk exited for a mixed `--join` and for a foreign one on a used machine, and waited beside one foreign and one dead address.

@@ -22,3 +22,8 @@ Reading the code found a second path. After an hour, the erasure of an abort's d
 That command now carries the purge's limit, and keeps later aborts.
 
 Earlier aborts have no time. Rewriting each would cost a write per record, so a shard replicates one default time, which the first purge that meets such a record sets. A restore resets it.
+
+## On real processes
+
+An independent tester, a model, wrote 288 keys in 12 histories of puts, adds, appends, trims and deletes, half of them staged. It tried all 936 versions and tokens as conditions: at once, after over a minute and a node's crash, and after a restore.
+No stale one passed, no current one got `CONFLICT`, and every stale version of a write without a delete kept its conflict. With a retention of 60 s and two crashes, 72 transactions were resent every 3 s, 48 of them finished 75 s after their staging. Each kept its outcome for over 60 s, then got `EXPIRED`, and none applied twice.

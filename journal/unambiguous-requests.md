@@ -64,3 +64,5 @@ The first version refused a plain snapshot while parsing. `ReleaseUpgradeTest` t
 ## Checked with the released clients
 
 Against nodes with this change, five of the 0.7.0 TypeScript test files pass (46 tests), as do the 0.7.0 Java example, its `get`, `put`, `scan` and `txn --commit`, and the README's quick start. In W25's history, the 0.7.0 Java client adds once, and the 0.2.0 client is refused at both handlers and adds nothing.
+
+An independent tester, a model, let the Java and TypeScript clients of both releases race on 800 staged transactions, with different steps, and each handler twice. A proxy dropped its connections every 350 ms, one node was paused and one killed. Every transaction held the steps of exactly one handler, and every acknowledged step.

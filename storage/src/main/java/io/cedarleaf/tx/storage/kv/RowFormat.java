@@ -1,8 +1,11 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,22 +46,53 @@ public final class RowFormat {
   }
 
   /**
+   * Samples the first and the last row before endKey in each table of view. Returns whether some
+   * are readable, and none has a valid trailer.
+   */
+  static boolean hasOnlyOldRows(View view, byte[] endKey) {
+    boolean hasOldRow = false;
+    for (Table table : Table.values()) {
+      for (boolean isFirst : List.of(true, false)) {
+        try {
+          Cursor cursor = view.getCursor(table);
+          byte[] key = isFirst ? cursor.seek(new byte[0]) : cursor.seekBefore(endKey);
+          if (key != null) {
+            byte[] value = cursor.getValue();
+            // mutation storage-inferred-new-row-format: replace condition with `false`
+            if (hasValidTrailer(table, key, value, value.length)) {
+              return false;
+            }
+            hasOldRow = true;
+          }
+        } catch (DamageException damage) {
+          // The other samples decide.
+        }
+      }
+    }
+    return hasOldRow;
+  }
+
+  /**
    * Returns the length of the payload in the first length bytes of storedValue.
    *
    * @throws DamageException if the trailer does not match
    */
   public static int verifyRow(Table table, byte[] key, byte[] storedValue, int length) {
-    int end = length - TRAILER_BYTES;
     // mutation storage-row-checksum: replace condition with `false`
-    if (end < 0
-        || Ints.fromBytes(
-                storedValue[end], storedValue[end + 1], storedValue[end + 2], storedValue[end + 3])
-            != computeTrailer(
-                table, key, 0, key.length, storedValue, 0, end, isReference(storedValue, end))) {
+    if (!hasValidTrailer(table, key, storedValue, length)) {
       throw new DamageException(
           key, new IOException("a row of table=%s has a checksum mismatch".formatted(table)));
     }
-    return end;
+    return length - TRAILER_BYTES;
+  }
+
+  private static boolean hasValidTrailer(Table table, byte[] key, byte[] storedValue, int length) {
+    int end = length - TRAILER_BYTES;
+    return end >= 0
+        && Ints.fromBytes(
+                storedValue[end], storedValue[end + 1], storedValue[end + 2], storedValue[end + 3])
+            == computeTrailer(
+                table, key, 0, key.length, storedValue, 0, end, isReference(storedValue, end));
   }
 
   /** payloadLength is the result of verifyRow. */

@@ -188,6 +188,8 @@ class GenerationCopierTest {
     Path targetDirectory = StoreGeneration.resolveDirectory(directory, 1);
     try (var source = RocksStore.openDamaged(directory, RESOURCES).orElseThrow();
         var target = RocksStore.open(targetDirectory, RESOURCES)) {
+      // As a start does before its copy.
+      target.flush();
       long sourceBytes = source.getFileBytes();
       var copier =
           new GenerationCopier(

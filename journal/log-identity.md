@@ -25,6 +25,11 @@ An old data directory loses its logs' IDs too. The counter keeps the previous ID
 **Limit.** Adoption follows a recovery by up to one tick and one increment of 250 ms. If the node is killed within that time and the previous log is put back, that log counts as current.
 A copy taken within 250 ms of a kill has the same limit.
 
+That alone loses no commit. The counter is a second defence: every restarted process votes only in an election of all voters, so one unrecognized rollback is tolerated.
+On three real processes, a node recovered on an old log, committed with a second while the third was down, and got its previous log and counters back. It counted as current, and with the third it refused
+all 36 scans. With the second node back, all commits were there. A loss needs a second lost disk, or the rollback of an only replica, which are in the fault model.
+A counter write before each recovery was rejected: a copy taken just before the kill would still pass.
+
 **A bug on the way.** After the loss of a counter, the log got a second ID file, and was outdated at the next start. `RolledBackLogTest#acceptsTheLogsOfAReleaseWithoutCounters` found it.
 
 **Cost.** A loop's counter has 44 bytes instead of 36, and each increment lists the log directories. No sync is added after the first.

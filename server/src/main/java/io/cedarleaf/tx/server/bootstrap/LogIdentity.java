@@ -35,6 +35,11 @@ final class LogIdentity {
     isAdopted = listIdFiles().equals(List.of(formatName(position.logId())));
   }
 
+  /** Returns whether path has a log without an ID, as releases before 0.8.0 leave it. */
+  static boolean existsWithoutId(Path path) throws IOException {
+    return Files.isDirectory(path) && new LogIdentity(path, Position.NONE).listIdFiles().isEmpty();
+  }
+
   Path getPath() {
     return path;
   }

@@ -40,7 +40,10 @@ public final class MetadataLoader {
     this.config = config;
     this.directory = directory;
     stored = directory.readMetadata();
-    stored.ifPresent(this::checkMetadata);
+    if (stored.isPresent()) {
+      checkMetadata(stored.get());
+      UpgradeCheck.checkLogs(config.dataDirectory(), stored.get());
+    }
     identity = directory.readIdentity();
     foundingNonce = identity.isEmpty() ? directory.obtainFoundingNonce() : 0;
   }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.bootstrap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
@@ -9,12 +10,14 @@ import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -236,6 +239,35 @@ class RolledBackLogTest {
     runNodeAndRecover(dataDirectory.resolve("marks"));
 
     assertOutdatedAfterARun(sourceLog);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "upgrade-damaged-log",
+      rule = "An only replica is not upgraded while its log of an earlier format is damaged.")
+  void refusesToUpgradeADamagedLogOnlyWithoutPeers() throws Exception {
+    for (String name : new DiskDirectory(logDirectory).listFiles()) {
+      if (name.endsWith(".id")) {
+        Files.delete(logDirectory.resolve(name));
+      } else if (name.endsWith(".wal")) {
+        labelAsFormat4(logDirectory.resolve(name));
+      }
+    }
+    NodeMetadata.Builder replicated = createMetadata().toBuilder();
+    replicated.getClusterMapBuilder().getMetadataBuilder().addNodeIds(1);
+
+    UpgradeCheck.checkLogs(dataDirectory, replicated.build());
+    assertThatThrownBy(() -> UpgradeCheck.checkLogs(dataDirectory, createMetadata()))
+        .hasMessageContainingAll("has a damaged frame", "Run the earlier release");
+  }
+
+  /** In that format, each frame of segment fails its payload checksum. */
+  private static void labelAsFormat4(Path segment) throws IOException {
+    int checkedBytes = 36;
+    var bytes = ByteBuffer.wrap(Files.readAllBytes(segment)).putInt(Long.BYTES, 4);
+    var checksum = new CRC32C();
+    checksum.update(bytes.slice(0, checkedBytes));
+    Files.write(segment, bytes.putInt(checkedBytes, (int) checksum.getValue()).array());
   }
 
   private Path growAndCopyLog() throws Exception {

@@ -116,6 +116,14 @@ final class LogRecovery {
     return LogEnd.ORDER.compare(recoveredEnd, expectedEnd) < 0;
   }
 
+  /** See {@link WriteAheadLog#findOldFormatDamage}. Call it in place of recoverSegments. */
+  Optional<String> findOldFormatDamage() throws IOException {
+    List<Segment> recovered = recoverSegments();
+    return recovered.isEmpty() || recovered.getLast().hasRecordHeaders()
+        ? Optional.empty()
+        : getFirstProblem();
+  }
+
   boolean hasFoundUnreadableBlocks() {
     // mutation repair-log-deferred-loss: replace statement with `return false;`
     return reader.getUnreadableBlockCount() > 0;

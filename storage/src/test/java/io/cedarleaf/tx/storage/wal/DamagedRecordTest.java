@@ -245,6 +245,9 @@ class DamagedRecordTest {
     MemoryDirectory damaged = directory.copy();
     flipByte(damaged, findEntries().getLast(), DAMAGE_OFFSET, new Random(1));
 
+    assertThat(WriteAheadLog.findOldFormatDamage(directory)).isEmpty();
+    assertThat(WriteAheadLog.findOldFormatDamage(damaged)).isPresent();
+
     openLog(directory);
     assertThat(log.getRecoveryProblem()).isEmpty();
     appendEntry(2, 4);
@@ -253,6 +256,7 @@ class DamagedRecordTest {
 
     openLog(damaged);
     assertThat(findLostGroups()).isEqualTo(GROUPS);
+    assertThat(WriteAheadLog.findOldFormatDamage(damaged)).isEmpty();
   }
 
   @Test

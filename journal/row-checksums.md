@@ -46,16 +46,16 @@ The plan was that an old row gains its checksum when it is overwritten. But an o
 | Convert during a copy to a new RocksDB instance | Chosen. The repair already has that copy, with crash recovery, little free space and unreadable groups |
 
 So the read path knows one format, and old rows are protected too. The cost is the first start: one loop converted 3 million final records (122 MB) in 4.5 s, in one run.
-If the old instance's version row is unreadable, its rows are copied unchanged and count as damaged. The opposite guess could append a second trailer, and so alter values.
+If the old instance's version row is unreadable, [sampled rows](upgrade-faults.md) decide.
 
 ## Salvage
 
 A blob's reference holds 64 bits of the value's SHA-256. Equal bytes are the value, whoever wrote them, so the search offers every value in intents, staged steps and log entries,
-and the matching of attempts, resolutions and final records is deleted. A second CRC would not do, since crafted or self-checksummed values collide.
+and needs no matching of attempts, resolutions and final records. A second CRC would not do, since crafted or self-checksummed values collide.
 
 The hash takes 1.4 µs for 2 KiB, so only the leader computes it, and the entry carries it. The blob file's index repeats it, or the collector would compute it again on each replica.
 The step digest, also a SHA-256, could not serve: it includes the condition, which the row lacks. Old blobs get their hash when the collector moves them, which it does every 12 days.
-Hashing them at the upgrade would read all data. Until then a copy outside a row is kept but not taken, which is less than 0.7.0 did for a copy with its commit in the same log.
+Hashing them at the upgrade would read all data. Until then [the proofs of 0.7.0](bugs/L19-salvage-misses-log-copy.md) apply.
 
 ## Cost
 

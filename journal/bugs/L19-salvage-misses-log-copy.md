@@ -61,5 +61,9 @@ A salvage that takes the copy in the first history therefore serves an uncommitt
 
 So no complete fix exists for data in that format. Each case also needs two damaged replicas and a third that never received the commit.
 
-**Closed in 0.8.0** by the third proof, a [content hash](../row-checksums.md) in each blob's row. Both expected failures pass. The proofs by resolution and by final record are deleted, with the tests that such a replica is only kept.
-The mutation `repair-salvage-content-hash` shows that the two tests with equal checksums depend on the hash. A blob of an earlier release has no hash until it is moved, so its copy outside a row is still only kept (`Format1ValueSearchTest`).
+**Closed in 0.8.0** by the third proof, a [content hash](../row-checksums.md) in each blob's row. Both expected failures pass. The proofs by resolution and by final record were deleted at first, with the tests that such a replica is only kept.
+The mutation `repair-salvage-content-hash` shows that the two tests with equal checksums depend on the hash. 
+
+**That was a regression.** A blob of an earlier release has no hash until it is moved, so its committed copy in a log was only kept, although 0.7.0 recovered it. Hashing all blobs at the upgrade
+would read all data, and miss the blobs that are damaged already. So `UnhashedRowSearch` has the earlier proofs, for such rows only, and `LastCopyTest` runs its cases with and without hashes.
+The unresolved intent and the staged step of such a value are in the [fault model](../../docs/guarantees.md#fault-model).

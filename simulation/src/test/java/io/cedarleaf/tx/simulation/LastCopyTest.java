@@ -42,7 +42,6 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0 and 1 give up a value of shard 0, of which node 2 has the last copy. */
@@ -58,6 +57,9 @@ class LastCopyTest extends ScriptedTest {
   private static final String OTHER_ITEM = "other";
 
   private static final String ITEM = "last";
+
+  /** If false, acceptLoss first turns the rows into those of a release before 0.8.0. */
+  private boolean hasContentHashes = true;
 
   @Test
   @DetectsMutation(
@@ -106,10 +108,18 @@ class LastCopyTest extends ScriptedTest {
   }
 
   /** Shard 0 writes the value from a commit record, or from an intent if it is a participant. */
-  @ParameterizedTest(name = "homeShard={0}")
-  @ValueSource(ints = {0, 1})
+  @ParameterizedTest(name = "homeShard={0}, hasContentHashes={1}")
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  @DetectsMutation(
+      name = "repair-salvage-commit-record",
+      rule = "The salvage takes a value without a content hash from its commit record.")
+  @DetectsMutation(
+      name = "repair-salvage-resolution",
+      rule = "The salvage takes a value without a content hash from its resolved intent.")
   @DetectsMutation(name = "repair-salvage-log", rule = "The salvage searches the log of a peer.")
-  void salvagesAValueThatADamagedReplicaHasOnlyInItsLog(int homeShard) throws IOException {
+  void salvagesAValueThatADamagedReplicaHasOnlyInItsLog(int homeShard, boolean hasContentHashes)
+      throws IOException {
+    this.hasContentHashes = hasContentHashes;
     startCluster(3, 2);
     writeValue(homeShard, ITEM);
     cluster.runFor(SECOND);
@@ -118,11 +128,14 @@ class LastCopyTest extends ScriptedTest {
     assertValueReturns();
   }
 
-  @Test
+  @ParameterizedTest(name = "hasContentHashes={0}")
+  @ValueSource(booleans = {true, false})
   @DetectsMutation(
       name = "repair-salvage-intent",
       rule = "The salvage searches the intents of a peer.")
-  void salvagesAValueThatADamagedReplicaHasOnlyAsAnIntent() throws IOException {
+  void salvagesAValueThatADamagedReplicaHasOnlyAsAnIntent(boolean hasContentHashes)
+      throws IOException {
+    this.hasContentHashes = hasContentHashes;
     loseValueExceptInAnIntent(/* hasResolution= */ true);
     assertValueReturns();
   }
@@ -146,6 +159,48 @@ class LastCopyTest extends ScriptedTest {
     loseValueExceptInAStagedStep(isFlushed);
 
     assertValueReturnsOnAllReplicas();
+  }
+
+  @ParameterizedTest(name = "acceptsLoss={0}")
+  @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "repair-salvage-unresolved",
+      rule =
+          "A replica is not erased while its unresolved intent may hold a lost value without a content hash.")
+  void keepsAnUnresolvedIntentOfAnUnhashedValueUntilTheKeyIsOverwritten(boolean acceptsLoss)
+      throws IOException {
+    hasContentHashes = false;
+    loseValueExceptInAnIntent(/* hasResolution= */ false);
+
+    assertNoRepairUntilOverwrite(acceptsLoss);
+  }
+
+  @ParameterizedTest(name = "isFlushed={0}, acceptsLoss={1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  @DetectsMutation(
+      name = "repair-salvage-unhashed-staged",
+      rule =
+          "A replica is not erased while its staged step may hold a lost value without a content hash.")
+  void keepsAStagedStepOfAnUnhashedValueUntilTheKeyIsOverwritten(
+      boolean isFlushed, boolean acceptsLoss) throws IOException {
+    hasContentHashes = false;
+    loseValueExceptInAStagedStep(isFlushed);
+
+    assertNoRepairUntilOverwrite(acceptsLoss);
+  }
+
+  /** If acceptsLoss, the operator also accepts the loss on node 2. */
+  private void assertNoRepairUntilOverwrite(boolean acceptsLoss) {
+    cluster.runFor(SALVAGE_TIME);
+    if (acceptsLoss) {
+      cluster.getNode(2).acceptDataLoss();
+      cluster.runFor(SALVAGE_TIME);
+    }
+
+    assertThat(cluster.getEventCounts()).containsEntry("snapshot_installed", 0L);
+    writeValue(0, ITEM);
+    cluster.runFor(SALVAGE_TIME);
+    assertThat(cluster.getReplicaStatuses(0)).allMatch(status -> status.getDamage().isEmpty());
   }
 
   private void assertValueReturnsOnAllReplicas() {
@@ -234,12 +289,14 @@ class LastCopyTest extends ScriptedTest {
     loseValueOnFirstNodes();
   }
 
-  @ParameterizedTest(name = "kind={0}")
-  @EnumSource(names = {"VALUE", "LOG"})
+  @ParameterizedTest(name = "kind={0}, hasContentHashes={1}")
+  @CsvSource({"VALUE, true", "LOG, true", "VALUE, false", "LOG, false"})
   @DetectsMutation(
       name = "repair-salvage-restored-page",
       rule = "The salvage searches the restored pages in a log.")
-  void salvagesAValueThatAReplicaHasOnlyInARestoredPage(RecordKind kind) throws IOException {
+  void salvagesAValueThatAReplicaHasOnlyInARestoredPage(RecordKind kind, boolean hasContentHashes)
+      throws IOException {
+    this.hasContentHashes = hasContentHashes;
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
     var maintenance = new MaintenanceClient(cluster);
     long snapshot = cluster.waitFor(maintenance.fetchTimestamp());
@@ -295,11 +352,14 @@ class LastCopyTest extends ScriptedTest {
     startLastNodeDamaged();
   }
 
-  @Test
+  @ParameterizedTest(name = "hasContentHashes={0}")
+  @ValueSource(booleans = {true, false})
   @DetectsMutation(
       name = "repair-salvage-content-hash",
       rule = "The salvage takes only bytes with the lost value's content hash.")
-  void takesNoValueOfAnAbortedTransactionWithTheSameChecksum() throws IOException {
+  void takesNoValueOfAnAbortedTransactionWithTheSameChecksum(boolean hasContentHashes)
+      throws IOException {
+    this.hasContentHashes = hasContentHashes;
     startCluster(3, 3);
     cluster.getNode(2).kill();
     Key key = getKey(0, ITEM);
@@ -325,8 +385,11 @@ class LastCopyTest extends ScriptedTest {
     writeValue(0, ITEM);
   }
 
-  @Test
-  void takesNoValueOfAnEarlierAttemptWithTheSameIdAndChecksum() throws IOException {
+  @ParameterizedTest(name = "hasContentHashes={0}")
+  @ValueSource(booleans = {true, false})
+  void takesNoValueOfAnEarlierAttemptWithTheSameIdAndChecksum(boolean hasContentHashes)
+      throws IOException {
+    this.hasContentHashes = hasContentHashes;
     startCluster(ClusterConfig.create(3, 3).withOptions(FREQUENT_SCRUB_OPTIONS));
     cluster.moveLeader(2, 2);
     Key key = getKey(0, ITEM);
@@ -401,8 +464,10 @@ class LastCopyTest extends ScriptedTest {
   }
 
   /** A log entry's blob is a copy, and the nodes keep their Raft entries for node 2. */
-  @Test
-  void salvagesAValueFromItsOwnLog() throws IOException {
+  @ParameterizedTest(name = "hasContentHashes={0}")
+  @ValueSource(booleans = {true, false})
+  void salvagesAValueFromItsOwnLog(boolean hasContentHashes) throws IOException {
+    this.hasContentHashes = hasContentHashes;
     startCluster(3, 1);
     cluster.getNode(2).kill();
     ByteString value = ByteString.copyFromUtf8(createValue(ITEM));
@@ -545,6 +610,9 @@ class LastCopyTest extends ScriptedTest {
                 .map(node -> node.getReplicaStatuses().getFirst())
                 .allMatch(
                     status -> !status.getDamage().isEmpty() && status.getBlockedByDataLoss()));
+    if (!hasContentHashes) {
+      nodes.forEach(StoredRows::removeContentHashes);
+    }
     nodes.forEach(SimulatedNode::acceptDataLoss);
   }
 

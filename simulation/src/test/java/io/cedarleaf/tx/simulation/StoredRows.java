@@ -12,6 +12,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.RowFormat;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.function.BiFunction;
 
@@ -58,6 +59,27 @@ final class StoredRows {
   /** Restarts node without one row. */
   static void removeRow(SimulatedNode node, int rowIndex) {
     changeRow(node, rowIndex, (key, _) -> new WriteBatch().addDelete(Table.DATA, key));
+  }
+
+  /** Gives the blob references of the running node the form that a conversion leaves. */
+  static void removeContentHashes(SimulatedNode node) {
+    MemoryStore store = node.getDisk().getStore(0);
+    var batch = new WriteBatch();
+    try (View view = store.openSnapshot(Ints.toByteArray(1))) {
+      Cursor cursor = view.getCursor(Table.DATA);
+      for (byte[] key = cursor.seek(Ints.toByteArray(0)); key != null; key = cursor.next()) {
+        byte[] stored = cursor.getValue();
+        int payloadLength = stored.length - RowFormat.TRAILER_BYTES;
+        if (RowFormat.isReference(stored, payloadLength)) {
+          byte[] payload = Arrays.copyOf(stored, payloadLength);
+          Arrays.fill(payload, payloadLength - Long.BYTES, payloadLength, (byte) 0);
+          byte[] row = RowFormat.encodeRow(Table.DATA, key, payload, /* isReference= */ true);
+          batch.addPut(Table.DATA, key, ByteString.copyFrom(row));
+        }
+      }
+    }
+    assertThat(batch.getSizeBytes()).as("the size of the references").isPositive();
+    store.write(batch);
   }
 
   /** change gets the key and the stored value of the data row at rowIndex. */

@@ -6,6 +6,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.DamageException;
@@ -17,6 +18,8 @@ import io.cedarleaf.tx.storage.mvcc.AsyncStore.Query;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,8 +76,7 @@ public final class LostValueTable {
   /** Reads every blob of the group, and durably turns each damaged one into a lost value. */
   public void discardDamagedValues(Runnable callback) {
     changeRows(
-        () ->
-            store.getBlobs().discardDamagedBlobs(groupKeys.group(), groupKeys::createLostValueKey),
+        _ -> store.getBlobs().discardDamagedBlobs(groupKeys.group(), groupKeys::createLostValueKey),
         () -> {},
         () -> store.flush(callback));
   }
@@ -103,7 +105,7 @@ public final class LostValueTable {
               for (TransactionId id : search.getStagedTransactionIds()) {
                 reader
                     .readStagedSteps(id, (_, _) -> true, _ -> {})
-                    .forEach(staged -> search.checkValue(staged.getStep().getValue()));
+                    .forEach(staged -> search.checkStagedStep(staged.getStep()));
               }
             }
           } catch (DamageException damage) {
@@ -119,9 +121,13 @@ public final class LostValueTable {
     List<RowChunk.Row> rows = GroupExport.parseChunk(groupKeys.group(), chunk);
     // mutation repair-salvage-durable: replace `() -> writtenCount += rows.size()` with `() -> {}`
     changeRows(
-        () ->
-            rows.forEach(
-                row -> store.getBlobs().restoreBlob(checkRowKey(row.getKey()), row.getValue())),
+        view -> {
+          for (RowChunk.Row row : rows) {
+            if (!row.hasWriter() || isCommitted(view, row.getWriter())) {
+              store.getBlobs().restoreBlob(checkRowKey(row.getKey()), row.getValue());
+            }
+          }
+        },
         () -> writtenCount += rows.size(),
         callback);
   }
@@ -172,16 +178,28 @@ public final class LostValueTable {
   }
 
   /** change runs on a background thread, and changeListener before the keys are loaded again. */
-  private void changeRows(Runnable change, Runnable changeListener, Runnable callback) {
+  private void changeRows(Consumer<View> change, Runnable changeListener, Runnable callback) {
     loader.loadRange(
-        _ -> {
-          change.run();
+        view -> {
+          change.accept(view);
           return true;
         },
         _ -> {
           changeListener.run();
           loadKeys(callback);
         });
+  }
+
+  private boolean isCommitted(View view, StoredOutcome writer) {
+    try {
+      return new MetadataReader(groupKeys, view)
+          .readFinalRecord(writer.getId())
+          .filter(stored -> stored.getCommitTimestamp() == writer.getCommitTimestamp())
+          .filter(stored -> stored.getFingerprint() == writer.getFingerprint())
+          .isPresent();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   private List<LostRow> readRows(View view, ByteString previousRowKey) {

@@ -3,7 +3,9 @@ package io.cedarleaf.tx.storage.mvcc;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.storage.mvcc.LostValueTable.LostRow;
 import io.cedarleaf.tx.storage.proto.RowChunk;
@@ -17,6 +19,7 @@ import java.util.Map;
 public final class ValueSearch {
   private final RowChunk.Builder chunk = GroupExport.createChunk();
   private final Map<Integer, List<LostRow>> missingRowsByLength = new HashMap<>();
+  private final UnhashedRowSearch unhashedRows = new UnhashedRowSearch(chunk);
   private final List<TransactionId> stagedTransactionIds = new ArrayList<>();
   private ByteString lastRowKey = ByteString.EMPTY;
   private boolean mayHaveOtherCopy;
@@ -24,7 +27,12 @@ public final class ValueSearch {
   ValueSearch() {}
 
   public boolean hasMissingRows() {
-    return !missingRowsByLength.isEmpty();
+    return !missingRowsByLength.isEmpty() || unhashedRows.hasMissingRows();
+  }
+
+  /** Returns the search for the missing rows that checkValue cannot recognize. */
+  public UnhashedRowSearch getUnhashedRows() {
+    return unhashedRows;
   }
 
   /**
@@ -38,8 +46,15 @@ public final class ValueSearch {
     }
   }
 
-  public void checkValue(ByteString value) {
-    checkValue(ValueSlice.copyOf(value));
+  /** Only a content hash can prove that a staged step has a row's value. */
+  public void checkStagedStep(Step step) {
+    var value = ValueSlice.copyOf(step.getValue());
+    checkValue(value);
+    // mutation repair-salvage-unhashed-staged: delete statement
+    if (value.getLength() > 0
+        && unhashedRows.mayBeMissing(EncodedKey.encodeKey(step.getKey()), value)) {
+      reportUnverifiedCopy();
+    }
   }
 
   private boolean tryTakeValue(LostRow row, ValueSlice value) {
@@ -47,8 +62,6 @@ public final class ValueSearch {
       return false;
     }
     // Values that end with their own CRC-32C all have one checksum, so that alone proves nothing.
-    // mutation repair-salvage-missing-hash: delete statement
-    mayHaveOtherCopy |= row.value().contentHash() == Checksums.NO_CONTENT_HASH;
     // mutation repair-salvage-content-hash: replace condition with `false`
     if (row.value().contentHash() != value.getContentHash()) {
       return false;
@@ -68,6 +81,11 @@ public final class ValueSearch {
 
   /** Records that some bytes were not read, which a later search may be able to read. */
   public void reportFailedRead() {
+    mayHaveOtherCopy = true;
+  }
+
+  /** Records a possible copy of an unhashed row, whose commit nothing proves. */
+  public void reportUnverifiedCopy() {
     mayHaveOtherCopy = true;
   }
 
@@ -92,7 +110,11 @@ public final class ValueSearch {
   }
 
   void addMissingRow(LostRow row) {
-    missingRowsByLength.computeIfAbsent(row.value().length(), _ -> new ArrayList<>()).add(row);
+    if (row.value().contentHash() == Checksums.NO_CONTENT_HASH) {
+      unhashedRows.addMissingRow(row);
+    } else {
+      missingRowsByLength.computeIfAbsent(row.value().length(), _ -> new ArrayList<>()).add(row);
+    }
     lastRowKey = row.key();
   }
 }

@@ -9,10 +9,13 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
+import io.cedarleaf.tx.storage.mvcc.UnhashedRowSearch.Write;
 import io.cedarleaf.tx.storage.mvcc.ValueSearch;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordDecoder;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
@@ -126,11 +129,23 @@ public final class EffectList {
         parser, getBuffer(), decoder.limit() - valueLength, valueLength);
   }
 
-  /** Passes the values of the remaining effects to search. */
-  void searchValues(ValueSearch search) {
+  /**
+   * Passes the values of the remaining effects to search. Returns copies of those that may belong
+   * to its unhashed rows.
+   */
+  List<Write> searchValues(ValueSearch search) {
+    var writes = new ArrayList<Write>();
     while (next()) {
-      search.checkValue(wrapValue(ValueSlice.NO_LOG_POSITION));
+      ValueSlice slice = wrapValue(ValueSlice.NO_LOG_POSITION);
+      search.checkValue(slice);
+      boolean isEntry = getType() == EffectType.LOG_ENTRY;
+      if ((isEntry || getType() == EffectType.VALUE)
+          && search.getUnhashedRows().mayBeMissing(key, slice)) {
+        int stepIndex = isEntry ? (int) decoder.operand() : Write.NO_STEP_INDEX;
+        writes.add(new Write(key.copy(), stepIndex, ValueSlice.copyOf(slice.toByteString())));
+      }
     }
+    return writes;
   }
 
   private boolean hasContentHash() {

@@ -15,8 +15,9 @@ import org.agrona.DirectBuffer;
 final class EntryScanner {
   /** The arguments are valid during the call. */
   interface Visitor {
-    /** Receives the effects of an intent or a commit record. */
-    default void visitEffects(EffectList effects) {}
+    default void visitIntent(ValidateCommandDecoder intent, EffectList effects) {}
+
+    default void visitCommit(CommitCommandDecoder commit, EffectList effects) {}
 
     default void visitResolution(ResolveCommandDecoder resolution) {}
 
@@ -47,7 +48,7 @@ final class EntryScanner {
             new ValidateCommandDecoder()
                 .wrap(entry, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0);
         int length = intent.skipEffects();
-        visitor.visitEffects(new EffectList().wrap(entry, intent.limit() - length, length));
+        visitor.visitIntent(intent, new EffectList().wrap(entry, intent.limit() - length, length));
         yield intent.limit();
       }
       case RESOLVE -> {
@@ -60,7 +61,7 @@ final class EntryScanner {
             new CommitCommandDecoder().wrap(entry, offset, CommitCommandDecoder.BLOCK_LENGTH, 0);
         commit.participants().forEach(_ -> {});
         int length = commit.skipEffects();
-        visitor.visitEffects(new EffectList().wrap(entry, commit.limit() - length, length));
+        visitor.visitCommit(commit, new EffectList().wrap(entry, commit.limit() - length, length));
         yield commit.limit();
       }
       case PROTOBUF -> {

@@ -34,15 +34,17 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
                         new ValueChecksum(
                             row.getLength(), row.getChecksum(), row.getContentHash())))
             .toList();
-    // mutation repair-salvage-intent: replace `StoredValues::searchStateRow` with `(_, _) -> {}`
+    var values = new StoredValues();
+    // mutation repair-salvage-intent: replace `values::searchStateRow` with `(_, _) -> {}`
     replica
         .getStore()
         .getLostValues()
         .loadIntactValues(
-            rows, StoredValues::searchStateRow, search -> searchLog(search, 1, completion));
+            rows, values::searchStateRow, search -> searchLog(values, search, 1, completion));
   }
 
-  private void searchLog(ValueSearch search, long minIndex, Consumer<ValueSearch> callback) {
+  private void searchLog(
+      StoredValues values, ValueSearch search, long minIndex, Consumer<ValueSearch> callback) {
     if (!search.hasMissingRows()) {
       callback.accept(search);
       return;
@@ -58,11 +60,12 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
           // mutation repair-salvage-log: replace `!entry.getData().isEmpty()` with `false`
           page.entries().stream()
               .filter(entry -> !entry.getData().isEmpty())
-              .forEach(entry -> StoredValues.searchEntry(entry.getData(), search));
+              .forEach(entry -> values.searchEntry(entry.getData(), search));
           if (page.lastIndex() == 0) {
+            values.finishSearch(search);
             callback.accept(search);
           } else {
-            searchLog(search, page.lastIndex() + 1, callback);
+            searchLog(values, search, page.lastIndex() + 1, callback);
           }
         });
   }

@@ -198,6 +198,8 @@ final class VoterTracker {
 
   /** Returns whether another process was admitted in place of the sender of message. */
   boolean isSenderSuperseded(RaftMessage message) {
+    // mutation raft-abandoned-log-supersedes: delete `&&
+    // Generations.isSame(log.getTermAt(log.getCommitIndex()), message.getTerm())`
     return Memberships.getNonce(log.getMembership(), message.getSourceId()) != message.getNonce()
         && Generations.isSame(log.getTermAt(log.getCommitIndex()), message.getTerm())
         && hasSuccessor(message.getSourceId(), message.getNonce(), message.getAdmissionIndex());

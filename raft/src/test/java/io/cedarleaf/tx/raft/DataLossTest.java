@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,6 +136,35 @@ final class DataLossTest {
       cluster.awaitConvergence(index);
       assertThat(cluster.getLeader().replica.getTermAt(index)).isEqualTo(expectedTerm);
     }
+  }
+
+  /** In a later generation, the sender's admission index belongs to a log that node 0 lacks. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  @DetectsMutation(
+      name = "raft-abandoned-log-supersedes",
+      rule = "An abandoned log supersedes no process of the new log.")
+  void supersedesNoProcessByAnAbandonedLog(boolean isLaterGeneration, int expectedNoticeCount) {
+    TestCluster cluster = TestCluster.startCluster(3);
+    cluster.runTicks(50);
+    cluster.blockedMessages = message -> message.getSourceId() == 1;
+    cluster.commitValue();
+    var buffer = new UnsafeBuffer(new byte[cluster.heldMessages.getLast().getBuffer().capacity()]);
+    buffer.putBytes(0, cluster.heldMessages.getLast().getBuffer(), 0, buffer.capacity());
+    cluster.healNetwork();
+    cluster.getNode(1).restartWith(cluster.getNode(1).disk);
+    cluster.runUntil(() -> !cluster.getNode(1).replica.isRecovering());
+    TestNode holder = cluster.getNode(0);
+    long oldTerm = holder.replica.getTerm();
+    long term = isLaterGeneration ? Generations.chooseLosslessTerm(oldTerm) : oldTerm + 1;
+    new HeaderEncoder().wrap(buffer, 0).term(term);
+
+    holder.runTurn(raft -> raft.receive(new RaftMessage().wrapBuffer(buffer)));
+
+    assertThat(cluster.sentMessages)
+        .filteredOn(message -> message.getControl().hasSupersededNotice())
+        .hasSize(expectedNoticeCount);
+    assertThat(holder.replica.getTerm()).isEqualTo(isLaterGeneration ? term : oldTerm);
   }
 
   @Test

@@ -2,13 +2,16 @@ package io.cedarleaf.tx.raft;
 
 import static com.google.common.base.Verify.verify;
 
+import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks the safety properties after every turn of every replica. */
@@ -36,9 +39,17 @@ final class SafetyChecker {
   private final Map<Position, EntryHistory> writtenEntries = new HashMap<>();
   private final TreeMap<Long, Branch> branchesByLossTerm = new TreeMap<>(Map.of(0L, new Branch()));
   private final Map<Position, Long> stateHashes = new HashMap<>();
+  // The lost node IDs of each request in which an operator has accepted a loss.
+  private final Set<List<Integer>> acceptedLosses = new HashSet<>();
 
   SafetyChecker(List<TestNode> nodes) {
     this.nodes = nodes;
+  }
+
+  void recordRequest(RecoveryRequest request) {
+    if (request.getAcceptDataLoss() && !request.getDryRun()) {
+      acceptedLosses.add(request.getLostNodeIdsList());
+    }
   }
 
   void countEvent(String name) {
@@ -158,6 +169,19 @@ final class SafetyChecker {
   private void checkRecovery(RaftReplica leader, Position logEnd) {
     DataLoss loss = leader.getMembership().getLastLoss();
     boolean reportsLoss = loss.getTerm() == leader.getTerm();
+    verify(
+        !reportsLoss || acceptedLosses.contains(loss.getLostNodeIdsList()),
+        "no operator has accepted the loss %s",
+        loss);
+    branchesByLossTerm
+        .subMap(loss.getTerm(), false, leader.getTerm(), true)
+        .forEach(
+            (lossTerm, branch) ->
+                verify(
+                    branch.commits.isEmpty(),
+                    "term=%s reports no loss, but discards the commits since lossTerm=%s",
+                    leader.getTerm(),
+                    lossTerm));
     countEvent(reportsLoss ? "recovery with a possible loss" : "recovery");
     for (TestNode node : nodes) {
       LogPosition end = node.disk.getLastPosition();

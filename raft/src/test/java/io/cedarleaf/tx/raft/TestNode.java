@@ -84,6 +84,7 @@ final class TestNode implements RaftEffects {
 
   /** Handles request as a node does. One tick counts as one second of the wall clock. */
   void startRecovery(RecoveryRequest request) {
+    checker.recordRequest(request);
     if (request.getAcceptDataLoss()
         && !request.getDryRun()
         && !request.getLostNodeIdsList().contains(id)

@@ -1,4 +1,4 @@
-# H3: large entries and snapshot chunks block heartbeats (open)
+# H3: large entries and snapshot chunks block heartbeats
 
 **Found by** independent testers of replication, limits and storage, all models.
 
@@ -6,9 +6,9 @@
 
 **Cause.** An entry or a row travels as one frame, and the heartbeats of all groups wait behind it for longer than an election timeout. A partly received frame does not count as contact. `SnapshotSender` resends a chunk every 200 ms whatever its size.
 
-**Fix.** A snapshot's window is now [bounded in bytes](lead-memory.md). One attempt delayed each resend by the window's time at 10 MB/s; `snapshotIsSentOnce` still failed, for a reason that was not traced, and the change was dropped. It needs frames that heartbeats can overtake, and resends that wait for the first copy to leave.
+**Fix.** [Large records travel in chunks](../chunked-records.md). An earlier attempt delayed each resend of a snapshot's chunk by the window's time at 10 MB/s; `snapshotIsSentOnce` still failed, for a reason that was not traced.
 
-**Tests.** The three tests of `LimitedBandwidthTest` are expected failures. They model 100 Mbit/s per node, with one value of 8 MiB.
+**Tests.** Three tests of `LimitedBandwidthTest` were expected failures. They model 100 Mbit/s per node, with one value of 8 MiB.
 
 ## Failed attempt: moving data counts as contact (c5dd637a, undone)
 

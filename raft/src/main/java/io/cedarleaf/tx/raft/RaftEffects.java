@@ -14,6 +14,14 @@ public interface RaftEffects {
   /** Sends an append request or response. Returns its length bytes, for the replica to fill. */
   MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length);
 
+  /**
+   * Returns whether a large append request waits for targetId, which a later one would overtake.
+   * The replica must be flushed again when that ends.
+   */
+  default boolean isSending(int targetId) {
+    return false;
+  }
+
   /** Writes after all earlier writes, syncs, then calls {@link RaftReplica#reportDurable}. */
   void writeLog(LogWrite write);
 

@@ -13,7 +13,8 @@ import org.agrona.collections.LongArrayList;
  * The leader's pipeline to one follower or learner.
  *
  * <p>There is no retransmission timer. A heartbeat names the last entry sent, so a follower that
- * missed anything rejects it, and the leader resumes from the rejection's hint.
+ * missed anything rejects it, and the leader resumes from the rejection's hint. One that overtakes
+ * a large request names the last acknowledged entry, and further entries wait for that request.
  *
  * <p>The pipeline serves one process of the peer. Nonces have no order, so it begins a new epoch
  * when it adopts one. Another nonce that echoes this or a later epoch was running after the adopted
@@ -250,14 +251,19 @@ final class Replicator {
       sendEntries(effects, round);
     }
     if (heartbeatDue) {
-      sendRequest(effects, round, /* entryBytes= */ 0);
+      // mutation chunk-heartbeat: replace `effects.isSending(targetId)` with `false`
+      long previousIndex = effects.isSending(targetId) ? matchIndex : nextIndex - 1;
+      sendRequest(effects, round, previousIndex, /* entryBytes= */ 0);
+      recordHeartbeat(round);
     }
   }
 
   private void sendEntries(RaftEffects effects, long round) {
+    // mutation chunk-entry-order: delete `&& !effects.isSending(targetId)`
     while (nextIndex <= log.getLastIndex()
         && inflightIndexes.size() < options.maxInflightMessages()
-        && inflightBytes < options.maxInflightBytes()) {
+        && inflightBytes < options.maxInflightBytes()
+        && !effects.isSending(targetId)) {
       LogEntry entry = reader.peekEntry(nextIndex);
       if (entry == null) {
         // With one message per disk read, a peer could fall further behind while it catches up.
@@ -277,7 +283,11 @@ final class Replicator {
       inflightIndexes.addLong(nextIndex - 1);
       inflightSizes.addLong(sizeBytes);
       inflightBytes += sizeBytes;
-      sendRequest(effects, round, sizeBytes);
+      sendRequest(effects, round, nextIndex - requestEntries.size() - 1, sizeBytes);
+      // A request that waits for its chunks replaces no heartbeat.
+      if (!effects.isSending(targetId)) {
+        recordHeartbeat(round);
+      }
     }
   }
 
@@ -309,12 +319,15 @@ final class Replicator {
     inflightBytes -= inflightSizes.removeAt(position);
   }
 
-  /** Sends requestEntries, which end before nextIndex. */
-  private void sendRequest(RaftEffects effects, long round, int entryBytes) {
+  private void recordHeartbeat(long round) {
     sentRound = round;
     sendTick = state.nowTick;
     heartbeatDue = false;
-    long previousIndex = Math.max(nextIndex - requestEntries.size() - 1, log.getBaseIndex());
+  }
+
+  /** Sends requestEntries, which follow precedingIndex. */
+  private void sendRequest(RaftEffects effects, long round, long precedingIndex, int entryBytes) {
+    long previousIndex = Math.max(precedingIndex, log.getBaseIndex());
     AppendRequestEncoder.EntriesEncoder entries =
         state
             .reserveAppendRequest(effects, targetId, entryBytes)

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.server.frame.ChunkHeader;
 import io.cedarleaf.tx.server.frame.FrameRecord;
 import io.cedarleaf.tx.server.frame.RecordRoute;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sourceId a node ID, or a client's ID, which is at least the node count
  * @param message a RaftMessage, TransactionMessage, SnapshotMessage or ReplicaReport between nodes,
- *     or a client's Request or Response
+ *     the ChunkHeader of a part of a large one, or a client's Request or Response
  * @param record the encoding of a message between nodes
  */
 public record Envelope(int sourceId, int targetId, Object message, @Nullable FrameRecord record) {
@@ -49,6 +50,7 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
       case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);
       case HEALTH_PROBE -> ProtoBuffers.parseMessage(HealthProbe.parser(), body);
       case COMPARISON -> ProtoBuffers.parseMessage(ComparisonMessage.parser(), body);
+      case CHUNK -> ChunkHeader.readHeader(body);
       case LINK -> ProtoBuffers.parseMessage(LinkMessage.parser(), body);
       case MEMBERSHIP -> ProtoBuffers.parseMessage(MembershipMessage.parser(), body);
     };

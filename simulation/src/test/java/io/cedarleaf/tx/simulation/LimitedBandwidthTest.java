@@ -7,12 +7,15 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.server.frame.ChunkHeader;
 import io.cedarleaf.tx.server.frame.FrameCopy;
+import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,24 +68,33 @@ class LimitedBandwidthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(name = "chunk-window", rule = "Few chunks are unacknowledged on a slow link.")
+  @DetectsMutation(
+      name = "chunk-heartbeat",
+      rule = "A heartbeat that overtakes a large request names the last acknowledged entry.")
+  @DetectsMutation(
+      name = "chunk-entry-order",
+      rule = "No entry overtakes a large request of its group.")
   void largeCommitCausesNoElection() {
     long leadershipCount = getEventCount("leadership_started");
     cluster.getNetwork().setFrameObserver(this::delayFrame);
 
-    var _ = cluster.sendRequest(0, createPut());
+    var commit = cluster.sendRequest(0, createPut());
+    cluster.runFor(Duration.ofMillis(100));
+    var laterCommit = cluster.sendRequest(0, createAdd(0));
     cluster.runFor(TIMEOUT);
 
-    assertThat(sentBytes).isGreaterThan(VALUE.size());
-    KnownBug.expectFailure(
-        "H3",
-        "leaderships",
-        () ->
-            assertThat(getEventCount("leadership_started"))
-                .as("leaderships")
-                .isEqualTo(leadershipCount));
+    assertCommitted(commit.join());
+    assertCommitted(laterCommit.join());
+
+    assertThat(sentBytes).isBetween(2L * VALUE.size(), 2L * VALUE.size() + (1 << 20));
+    assertThat(getEventCount("leadership_started")).as("leaderships").isEqualTo(leadershipCount);
   }
 
   @Test
+  @DetectsMutation(
+      name = "chunk-snapshot-poll",
+      rule = "A snapshot's chunk is resent only if its receiver lacks it.")
   void snapshotIsSentOnce() {
     commitValueWithoutNode2();
     cluster.getNetwork().setFrameObserver(this::delayFrame);
@@ -91,10 +103,7 @@ class LimitedBandwidthTest extends ScriptedTest {
     cluster.runFor(TIMEOUT);
 
     assertThat(getEventCount("snapshot_chunk_read")).isPositive();
-    KnownBug.expectFailure(
-        "H3",
-        "sent bytes",
-        () -> assertThat(sentBytes).as("sent bytes").isLessThan(2L * VALUE.size()));
+    assertThat(sentBytes).as("sent bytes").isLessThan(2L * VALUE.size());
   }
 
   @Test
@@ -107,19 +116,31 @@ class LimitedBandwidthTest extends ScriptedTest {
       assertCommitted(
           execute(createCommit(0, Steps.put(getKey(0, "item" + index), VALUE, Versions.ANY))));
     }
-    MessageRule chunks =
+    List<Long> chunkPositions = new ArrayList<>();
+    cluster.getNetwork().setFrameObserver((_, frame) -> recordLargeRecords(frame, chunkPositions));
+    // The receiver's acknowledgments of its first large chunk, and all later ones, are lost.
+    MessageRule statuses =
         cluster
             .getNetwork()
-            .holdMessages(
+            .dropMessages(
                 Envelope.matching(
-                    SnapshotMessage.class, message -> message.getChunk().size() >= VALUE.size()));
+                    SnapshotMessage.class,
+                    message -> message.hasStatus() && !chunkPositions.isEmpty()));
 
     cluster.getNetwork().unblockAllLinks();
-    cluster.waitUntil("a large chunk is sent", () -> chunks.getMatchCount() > 0);
-    cluster.runFor(Duration.ofMillis(150));
-    chunks.stop();
+    cluster.waitUntil("a large chunk is sent", () -> !chunkPositions.isEmpty());
+    cluster.runFor(SECOND);
+    statuses.stop();
 
-    assertThat(chunks.getMatchCount()).isEqualTo(1);
+    assertThat(chunkPositions).hasSize(1);
+  }
+
+  private static void recordLargeRecords(FrameCopy frame, List<Long> positions) {
+    frame.records().stream()
+        .filter(record -> record.kind() == RecordKind.CHUNK)
+        .map(record -> ChunkHeader.readHeader(record.copyBody()))
+        .filter(header -> header.offset() == 0 && header.frameBytes() >= VALUE.size())
+        .forEach(header -> positions.add(header.position()));
   }
 
   @Test
@@ -135,8 +156,7 @@ class LimitedBandwidthTest extends ScriptedTest {
     cluster.getNode(1).setPaused(false);
 
     assertThat(sentCount + failureCount).isPositive();
-    KnownBug.expectFailure(
-        "H3", "failed transfers", () -> assertThat(failureCount).as("failed transfers").isZero());
+    assertThat(failureCount).as("failed transfers").isZero();
   }
 
   private void commitValueWithoutNode2() {

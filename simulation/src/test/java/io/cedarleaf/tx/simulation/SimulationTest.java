@@ -19,7 +19,7 @@ class SimulationTest {
   /**
    * The first is too rare for the sample. The second needs a digest that no reply returned. The
    * third fails a seed. The fourth needs a larger cluster, as in AggregationTest. The fifth needs a
-   * faulty peer, as in MalformedRecordTest.
+   * faulty peer, as in MalformedRecordTest. The last needs larger values, as in ChunkTest.
    */
   private static final List<String> EXEMPT_EVENTS =
       List.of(
@@ -29,7 +29,8 @@ class SimulationTest {
           "tick_aggregated",
           "altered_index_cleared",
           "altered_request_refused",
-          "malformed_record_dropped");
+          "malformed_record_dropped",
+          "large_record_dropped");
 
   /** Unlike the events of a node, these have no count until they occur. */
   private static final List<String> SIMULATOR_EVENTS =

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.frame;
 
+import io.cedarleaf.tx.api.Limits;
 import io.netty.buffer.ByteBuf;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -10,6 +11,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class FrameLayout {
   /** The frame starts with the length of its remainder, like every message on a connection. */
   public static final int PREFIX_BYTES = Integer.BYTES;
+
+  /** Of a frame with one message of the largest size and its envelope. It travels in chunks. */
+  public static final int MAX_CHUNKED_FRAME_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);
 
   static final int SOURCE_NODE_OFFSET = 4;
   static final int INTERVAL_OFFSET = 8;
@@ -31,8 +35,14 @@ public final class FrameLayout {
 
   private FrameLayout() {}
 
+  /** Returns whether the first record of frame, which may be incomplete, has kind and no route. */
+  public static boolean startsWithKind(ByteBuf frame, RecordKind kind) {
+    int offset = HEADER_BYTES + RECORD_KIND_OFFSET;
+    return frame.writerIndex() > offset && frame.getByte(offset) == kind.getCode();
+  }
+
   /** Points view at the length bytes of frame at offset. */
-  static void wrapRange(UnsafeBuffer view, ByteBuf frame, int offset, int length) {
+  public static void wrapRange(UnsafeBuffer view, ByteBuf frame, int offset, int length) {
     if (frame.hasArray()) {
       view.wrap(frame.array(), frame.arrayOffset() + offset, length);
     } else if (frame.hasMemoryAddress()) {

@@ -15,7 +15,8 @@ public enum RecordKind {
   COMPARISON,
   HEALTH_PROBE,
   MEMBERSHIP,
-  LINK;
+  LINK,
+  CHUNK;
 
   private static final List<RecordKind> KINDS = List.of(values());
 

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.server.loop.messaging.ChunkAssembler;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.messaging.LoadGauge;
 import io.cedarleaf.tx.server.loop.messaging.LocalFrames;
@@ -21,6 +22,7 @@ final class LoopTransactionEnvironment implements Environment {
   private final LoopContext context;
   private final LoopEnvironment environment;
   private final FrameBatcher frameBatcher;
+  private final ChunkAssembler assembler;
   private final LoadGauge load;
   private final HealthMonitor health;
   private final LocalFrames localFrames;
@@ -29,12 +31,14 @@ final class LoopTransactionEnvironment implements Environment {
       LoopContext context,
       LoopEnvironment environment,
       FrameBatcher frameBatcher,
+      ChunkAssembler assembler,
       LocalFrames localFrames,
       LoadGauge load,
       HealthMonitor health) {
     this.context = context;
     this.environment = environment;
     this.frameBatcher = frameBatcher;
+    this.assembler = assembler;
     this.load = load;
     this.health = health;
     identity = context.getIdentity();
@@ -59,6 +63,12 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public boolean isSlow() {
     return health.isSlow();
+  }
+
+  @Override
+  public boolean isTransferring(int nodeId) {
+    return frameBatcher.getChunkSender().isSending(nodeId, RecordKind.TRANSACTION)
+        || assembler.isReceiving(nodeId, RecordKind.TRANSACTION);
   }
 
   @Override

@@ -26,6 +26,7 @@ import io.cedarleaf.tx.server.loop.lifecycle.ReplicaSet;
 import io.cedarleaf.tx.server.loop.maintenance.LogCompactor;
 import io.cedarleaf.tx.server.loop.maintenance.ReplicaComparator;
 import io.cedarleaf.tx.server.loop.maintenance.ScrubComponent;
+import io.cedarleaf.tx.server.loop.messaging.ChunkAssembler;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.messaging.FrameBudget;
 import io.cedarleaf.tx.server.loop.messaging.FrameRouter;
@@ -123,6 +124,10 @@ public final class NodeLoop implements AutoCloseable {
     inbox = new RequestInbox(this, context);
     var frameBudget = new FrameBudget(context);
     frameBatcher = new FrameBatcher(context, environment, frameBudget);
+    frameBatcher.getChunkSender().setRaftListener(this::resumeReplication);
+    var assembler =
+        new ChunkAssembler(
+            context, frameBatcher, environment.getFrameAllocator(), this::routeAssembledFrame);
     var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
@@ -132,7 +137,7 @@ public final class NodeLoop implements AutoCloseable {
     var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
     var transactionEnvironment =
         new LoopTransactionEnvironment(
-            context, environment, frameBatcher, localFrames, load, health);
+            context, environment, frameBatcher, assembler, localFrames, load, health);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
     var announcer =
         new LeaderAnnouncer(
@@ -170,6 +175,8 @@ public final class NodeLoop implements AutoCloseable {
         List.of(
             inbox,
             frameBatcher,
+            frameBatcher.getChunkSender(),
+            assembler,
             localFrames,
             scrubber,
             new RaftComponent(context.getTimer(), replicasByGroup, transactions),
@@ -381,6 +388,17 @@ public final class NodeLoop implements AutoCloseable {
       replica.getRaft().reportNodeDown(nodeId, replica.getGroup() / identity.loopCount());
       replica.markRaftChanged();
     }
+  }
+
+  private void resumeReplication(int group) {
+    ReplicaDriver replica = replicasByGroup.get(group);
+    if (replica != null) {
+      replica.markRaftChanged();
+    }
+  }
+
+  private void routeAssembledFrame(ByteBuf frame) {
+    router.routeAssembledFrame(frame);
   }
 
   private void tick() {

@@ -52,7 +52,7 @@ final class AdminCallSender extends MessageChannel {
 
   @Override
   int getMaxMessageBytes() {
-    return MAX_FRAME_BYTES;
+    return MAX_REPLY_BYTES;
   }
 
   @Override

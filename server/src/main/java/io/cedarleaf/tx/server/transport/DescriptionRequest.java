@@ -33,7 +33,7 @@ final class DescriptionRequest extends MessageChannel {
 
   @Override
   int getMaxMessageBytes() {
-    return MAX_FRAME_BYTES;
+    return MAX_REPLY_BYTES;
   }
 
   @Override

@@ -161,8 +161,7 @@ public abstract class FrameChannel extends MessageChannel {
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
     if (receiver != null) {
-      // A peer that dies within a large frame must not keep its reservation.
-      answerExpected = hasReservation();
+      answerExpected = false;
       silentCheckCount = 0;
       framesSentSinceInput = 0;
       // A large frame can take long on a slow network.

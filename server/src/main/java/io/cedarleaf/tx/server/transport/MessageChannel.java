@@ -18,20 +18,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One end of a peer connection, which carries length-prefixed messages. A message is read in the
- * socket's buffer, unless it spans several reads. A large one is skipped if the {@link
- * PartialFrameLimit} has no room for it, which its sender treats like any other loss.
+ * socket's buffer, unless it spans several reads.
  */
 abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   static final int WIRE_VERSION = 8;
 
-  /** Leaves room for the envelope of a message of the largest size. */
-  static final int MAX_FRAME_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);
+  /** A larger record travels in chunks. */
+  static final int MAX_FRAME_BYTES = 2 << 20;
+
+  /** Of a description, a report or the result of an admin call. */
+  static final int MAX_REPLY_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);
 
   private static final Logger logger = LoggerFactory.getLogger(MessageChannel.class);
 
   private @Nullable ByteBuf partialMessage;
-  private int reservedBytes;
-  private int remainingSkipBytes;
   private @Nullable Channel channel;
   private @Nullable Throwable failure;
 
@@ -51,12 +51,7 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   final boolean hasPartialMessage() {
-    return partialMessage != null || remainingSkipBytes > 0;
-  }
-
-  /** Returns whether the partial message takes room that other connections may need. */
-  final boolean hasReservation() {
-    return reservedBytes > 0;
+    return partialMessage != null;
   }
 
   final void writeMessage(Hello hello) {
@@ -97,11 +92,7 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   protected final void channelRead0(ChannelHandlerContext context, ByteBuf input)
       throws IOException {
     while (input.isReadable() && failure == null && context.channel().isOpen()) {
-      if (remainingSkipBytes > 0) {
-        int skipBytes = Math.min(remainingSkipBytes, input.readableBytes());
-        input.skipBytes(skipBytes);
-        remainingSkipBytes -= skipBytes;
-      } else if (partialMessage == null && input.isReadable(getRequiredBytes(input))) {
+      if (partialMessage == null && input.isReadable(getRequiredBytes(input))) {
         onMessage(input.readSlice(getRequiredBytes(input)));
       } else {
         extendPartialMessage(input);
@@ -126,27 +117,15 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
       partialMessage.release();
       partialMessage = null;
     }
-    releaseReservation();
     onClosed(failure != null ? failure : new IOException("the peer closed the connection"));
   }
 
   private void extendPartialMessage(ByteBuf input) throws IOException {
     if (partialMessage == null) {
-      int sizeBytes = getRequiredBytes(input);
-      partialMessage =
-          getChannel()
-              .alloc()
-              .ioBuffer(
-                  PartialFrameLimit.isCounted(sizeBytes) ? FrameLayout.PREFIX_BYTES : sizeBytes);
+      partialMessage = getChannel().alloc().ioBuffer(getRequiredBytes(input));
     }
     ByteBuf message = partialMessage;
     int missingBytes = getRequiredBytes(message) - message.readableBytes();
-    if (!tryReserve(getRequiredBytes(message))) {
-      remainingSkipBytes = missingBytes;
-      partialMessage = null;
-      message.release();
-      return;
-    }
     // Growth by ensureWritable would round the capacity up.
     if (message.writableBytes() < missingBytes) {
       message.capacity(message.writerIndex() + missingBytes);
@@ -154,7 +133,6 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
     message.writeBytes(input, Math.min(missingBytes, input.readableBytes()));
     if (message.readableBytes() == getRequiredBytes(message)) {
       partialMessage = null;
-      releaseReservation();
       try {
         onMessage(message);
       } finally {
@@ -162,21 +140,6 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
       }
     } else {
       onPartialMessage(message);
-    }
-  }
-
-  private boolean tryReserve(int sizeBytes) {
-    if (hasReservation() || !PartialFrameLimit.isCounted(sizeBytes)) {
-      return true;
-    }
-    reservedBytes = PartialFrameLimit.getForCurrentThread().tryReserve(sizeBytes) ? sizeBytes : 0;
-    return hasReservation();
-  }
-
-  private void releaseReservation() {
-    if (hasReservation()) {
-      PartialFrameLimit.getForCurrentThread().release(reservedBytes);
-      reservedBytes = 0;
     }
   }
 

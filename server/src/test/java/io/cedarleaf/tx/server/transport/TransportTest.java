@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
@@ -29,12 +28,10 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -116,7 +113,7 @@ class TransportTest {
   void deliversFramesOfAllSizesInOrderOnTheMatchingLoop() throws Exception {
     PeerLink link = createLink(port);
     List<FrameCopy> frames =
-        IntStream.of(0, 1, 70_000, Limits.MAX_MESSAGE_BYTES, 5)
+        IntStream.of(0, 1, 70_000, MessageChannel.MAX_FRAME_BYTES - 100, 5)
             .mapToObj(TransportTest::createFrame)
             .toList();
     for (FrameCopy frame : frames) {
@@ -298,44 +295,13 @@ class TransportTest {
 
   @Test
   @DetectsMutation(
-      name = "memory-partial-frames",
-      rule = "A loop receives a bounded size of large frames at a time.")
-  void skipsLargeFrameWhileOthersFillTheLimit() throws Exception {
-    FrameCopy large = createFrame(3 << 20);
-    BlockingQueue<FrameCopy> frames = receivers.get(1).frames;
-    try (var first = startPartialFrame(/* nodeId= */ 2);
-        var second = startPartialFrame(/* nodeId= */ 3);
-        var socket = new Socket(LOOPBACK, port)) {
-      // Single bytes keep both connections open for as long as this test takes.
-      var trickle =
-          sender.scheduleAtFixedRate(
-              () -> List.of(first, second).forEach(TransportTest::writeByte), 0, 20, MILLISECONDS);
-      exchangeHello(socket, HELLO);
-      writeFrames(socket, large, createFrame(1));
-      assertThat(frames.take().computeSizeBytes()).isEqualTo(createFrame(1).computeSizeBytes());
-
-      // The node closes a connection that is silent within its frame.
-      trickle.cancel(false);
-      first.getInputStream().readAllBytes();
-      second.getInputStream().readAllBytes();
-      // Each frame must release its reservation for the later ones to arrive.
-      for (int count = 0; count <= PartialFrameLimit.MAX_BYTES / (3 << 20); count++) {
-        writeFrames(socket, large, createFrame(1));
-        assertThat(frames.take().equals(large)).isTrue();
-        frames.take();
-      }
-    }
-  }
-
-  @Test
-  @DetectsMutation(
       name = "bound-send-queues",
       rule = "The long send queues of a process have a bounded sum.")
   void boundsTheSumOfTheQueuesToPeersThatDoNotRead() throws Exception {
     long roomBytes = 96 << 20;
     long occupiedBytes = SendQueueLimit.MAX_BYTES - roomBytes;
     timeouts = new LinkTimeouts(60_000, 50, 60_000);
-    FrameCopy large = createFrame(8 << 20);
+    FrameCopy large = createFrame(1 << 20);
     List<Socket> peers = new ArrayList<>();
     SendQueueLimit.releaseBytes(-occupiedBytes);
     try (var listener = new ServerSocket(0, 16, LOOPBACK)) {
@@ -354,8 +320,8 @@ class TransportTest {
         }
       }
 
-      // The kernel may have taken one frame from each queue.
-      assertThat(queuedBytes).isBetween(roomBytes / 2, roomBytes + 8L * large.computeSizeBytes());
+      // The kernel may have taken some frames from each queue.
+      assertThat(queuedBytes).isBetween(roomBytes / 2, roomBytes + 8L * (8 << 20));
       sendUntilReceived(createLink(port), createFrame(1 << 20));
     } finally {
       SendQueueLimit.releaseBytes(occupiedBytes);
@@ -438,7 +404,7 @@ class TransportTest {
   @Test
   void deliversSeveralRecordsInAFrame() throws Exception {
     PeerLink link = createLink(port);
-    for (int dataBytes : new int[] {0, 5, 3 << 20}) {
+    for (int dataBytes : new int[] {0, 5, 600 << 10}) {
       FrameCopy frame = createMixedFrame(dataBytes);
       sendFrame(link, frame);
       assertThat(receivers.get(1).frames.take().equals(frame)).isTrue();
@@ -596,28 +562,6 @@ class TransportTest {
     do {
       sendFrame(link, frame);
     } while (!frame.equals(receivers.get(1).frames.poll(20, MILLISECONDS)));
-  }
-
-  /** Returns a connection to loop 1 whose incomplete frame has reserved half of the limit. */
-  private Socket startPartialFrame(int nodeId) throws IOException {
-    var socket = new Socket(LOOPBACK, port);
-    exchangeHello(socket, HELLO.toBuilder().setSourceNodeId(nodeId).build());
-    int length = PartialFrameLimit.MAX_BYTES / 2 - 1_000;
-    ByteBuffer start =
-        ByteBuffer.allocate(FrameLayout.HEADER_BYTES + FrameLayout.RECORD_HEADER_BYTES)
-            .putInt(0, length)
-            .putInt(FrameLayout.HEADER_BYTES + FrameLayout.RECORD_LENGTH_OFFSET, length / 2);
-    socket.getOutputStream().write(start.array());
-    assertThat(readMessage(socket)).isEmpty();
-    return socket;
-  }
-
-  private static void writeByte(Socket socket) {
-    try {
-      socket.getOutputStream().write(0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static void writeFrames(Socket socket, FrameCopy... frames) throws IOException {

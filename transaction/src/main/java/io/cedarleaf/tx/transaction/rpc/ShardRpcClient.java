@@ -345,6 +345,11 @@ public final class ShardRpcClient {
     // A late call is rarely lost, and a slow leader must not get all of them twice.
     int resendCredit = MIN_RESENDS_PER_CHECK + 2 * route.recoveredCallCount;
     route.recoveredCallCount = 0;
+    // A congested or local leader is more likely to be working on a call than to have lost it.
+    boolean isLossUnlikely =
+        route.load >= HIGH_LOAD
+            || route.leaderId == context.environment.getNodeId()
+            || context.environment.isTransferring(route.leaderId);
     long overdueNanos = -1;
     PendingCall next = route.oldestCall;
     while (next != null && nowNanos - next.dueNanos >= 0) {
@@ -356,9 +361,6 @@ public final class ShardRpcClient {
       }
       long waitNanos = nowNanos - pending.sentNanos;
       overdueNanos = Math.max(overdueNanos, nowNanos - pending.dueNanos);
-      // A congested or local leader is more likely to be working on the call than to have lost it.
-      boolean isLossUnlikely =
-          route.load >= HIGH_LOAD || route.leaderId == context.environment.getNodeId();
       int doublingCount = pending.timeoutCount + (isLossUnlikely ? MAX_RESEND_DOUBLINGS : 0);
       long timeoutNanos = RESEND_TIMEOUT_NANOS << Math.min(doublingCount, MAX_RESEND_DOUBLINGS);
       if (route.serving

@@ -21,6 +21,11 @@ public interface Environment {
     return false;
   }
 
+  /** Returns whether a large message is on its way to or from nodeId, which delays others. */
+  default boolean isTransferring(int nodeId) {
+    return false;
+  }
+
   /** Makes the loop run a turn after delayNanos, even if it has no input. */
   void requestTurn(long delayNanos);
 

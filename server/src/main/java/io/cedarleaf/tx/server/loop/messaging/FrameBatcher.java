@@ -64,6 +64,7 @@ public final class FrameBatcher implements LoopComponent {
   private final LoopContext context;
   private final LoopEnvironment environment;
   private final FrameBudget budget;
+  private final ChunkSender chunkSender;
   private final Int2ObjectHashMap<Link> linksByNodeId = new Int2ObjectHashMap<>();
 
   private final List<Link> links = new ArrayList<>();
@@ -81,12 +82,23 @@ public final class FrameBatcher implements LoopComponent {
     this.context = context;
     this.environment = environment;
     this.budget = budget;
+    this.chunkSender = new ChunkSender(context, this, environment.getFrameAllocator());
     this.nextTurnNanos = context.getTaskStartNanos();
   }
 
-  /** Adds a record, and returns its body, which the caller must fill before the next call. */
+  public ChunkSender getChunkSender() {
+    return chunkSender;
+  }
+
+  /**
+   * Adds a record, and returns its body, which the caller must fill before the next call. Later
+   * records may overtake a large one.
+   */
   public MutableDirectBuffer reserveRecord(
       int nodeId, RecordKind kind, int target, int length, Urgency urgency) {
+    if (length > ChunkSender.MAX_SMALL_BYTES && kind != RecordKind.CHUNK) {
+      return chunkSender.reserveRecord(nodeId, kind, target, length);
+    }
     Link link = getLink(nodeId);
     long nowNanos = context.getTaskStartNanos();
     if (kind != RecordKind.TRANSACTION) {
@@ -205,7 +217,6 @@ public final class FrameBatcher implements LoopComponent {
     if (link.frame.isEmpty()) {
       pendingLinks.add(link);
     } else if (link.frame.getSizeBytes() + length > context.getOptions().batching().frameBytes()) {
-      // An oversized record travels alone.
       context.countEvent(LoopEvent.FRAME_SPLIT);
       sendFrame(link);
     }
@@ -239,13 +250,22 @@ public final class FrameBatcher implements LoopComponent {
    * twice, so it has no other record: one copy of a commit could be refused and the other applied.
    */
   public void sendToEachProcess(int nodeId, int group, DirectBuffer message) {
-    Link link = getLink(nodeId);
-    Link hop = link.detour == null ? link : link.detour;
+    Link hop = getFirstHop(nodeId);
     sendPendingFrame(hop);
     reserveRecord(nodeId, RecordKind.RAFT, group, message.capacity(), Urgency.IMMEDIATE)
         .putBytes(0, message, 0, message.capacity());
     hop.frame.markToEachProcess();
     sendPendingFrame(hop);
+  }
+
+  /** Sends the frame that has the last record for nodeId, which was no transaction message. */
+  void sendFrameNow(int nodeId) {
+    sendPendingFrame(getFirstHop(nodeId));
+  }
+
+  private Link getFirstHop(int nodeId) {
+    Link link = getLink(nodeId);
+    return link.detour == null ? link : link.detour;
   }
 
   /** Takes note of any frame that this loop has received. */
@@ -267,6 +287,7 @@ public final class FrameBatcher implements LoopComponent {
 
   /** Sends the frames that are due, and ensures a turn for the next one. */
   public void flush() {
+    chunkSender.sendChunks();
     long nowNanos = context.getTaskStartNanos();
     long waitNanos = TickTimer.TICK_NANOS;
     for (Link link : pendingLinks) {

@@ -1,11 +1,14 @@
 package io.cedarleaf.tx.server.loop.messaging;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.cedarleaf.tx.server.frame.FrameReader;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.server.loop.context.RecordHandler;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.netty.buffer.ByteBuf;
 import org.slf4j.Logger;
@@ -50,38 +53,61 @@ public final class FrameRouter {
       // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
       // then discards it, as it knows no such call.
       int target = reader.getTarget();
-      // mutation transport-malformed-record: delete `&& isDecodable(reader)`
       if (reader.isRouted() && reader.getDestinationNodeId() != identity.nodeId()) {
         if (started) {
           frameBatcher.forwardRecord(reader);
         }
       } else if (!identity.ownsGroup(target)) {
         forwardedFrames.copyRecord(reader);
-      } else if (started && isDecodable(reader)) {
-        handlers.getHandler(reader.getKind()).handleRecord(reader);
+      } else if (started) {
+        handleRecord(reader);
       }
     }
     frameBatcher.observeFrame(sourceId, reader.getIntervalMicros(), hasPayload);
     forwardedFrames.sendSiblingFrames(sourceId);
   }
 
-  /** Every protocol tolerates the loss of a record. */
-  private boolean isDecodable(FrameReader record) {
+  /** Handles the record of a frame that has arrived in chunks. May be called within routeFrame. */
+  public void routeAssembledFrame(ByteBuf frame) {
+    var record = new FrameReader();
     try {
-      handlers.getHandler(record.getKind()).checkRecord(record);
-      return true;
+      record.wrapFrame(frame);
+      checkArgument(
+          record.readRecord()
+              && record.getKind() != RecordKind.CHUNK
+              && !record.isRouted()
+              && identity.ownsGroup(record.getTarget()),
+          "chunks have formed no record for this loop");
     } catch (RuntimeException e) {
-      context.countEvent(LoopEvent.MALFORMED_RECORD_DROPPED);
-      if (!malformedRecordLogged) {
-        malformedRecordLogged = true;
-        logger.error(
-            "Dropped a malformed {} record from node {}; check its memory and the network."
-                + " The event malformed_record_dropped counts further ones",
-            record.getKind(),
-            record.getOriginNodeId(),
-            e);
-      }
-      return false;
+      reportMalformedRecord(reader, e);
+      return;
+    }
+    handleRecord(record);
+  }
+
+  private void handleRecord(FrameReader record) {
+    RecordHandler handler = handlers.getHandler(record.getKind());
+    try {
+      // mutation transport-malformed-record: delete statement
+      handler.checkRecord(record);
+    } catch (RuntimeException e) {
+      reportMalformedRecord(record, e);
+      return;
+    }
+    handler.handleRecord(record);
+  }
+
+  /** Every protocol tolerates the loss of a record. */
+  private void reportMalformedRecord(FrameReader record, RuntimeException cause) {
+    context.countEvent(LoopEvent.MALFORMED_RECORD_DROPPED);
+    if (!malformedRecordLogged) {
+      malformedRecordLogged = true;
+      logger.error(
+          "Dropped a malformed {} record from node {}; check its memory and the network."
+              + " The event malformed_record_dropped counts further ones",
+          record.getKind(),
+          record.getOriginNodeId(),
+          cause);
     }
   }
 }

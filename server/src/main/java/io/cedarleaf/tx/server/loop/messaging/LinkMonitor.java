@@ -131,7 +131,7 @@ public final class LinkMonitor implements LoopComponent {
         }
       }
       case RELAYED_NODE_ID -> startOutage(frameBatcher.getLink(message.getRelayedNodeId()));
-      case LEADER_NOTICE, BODY_NOT_SET -> {}
+      case LEADER_NOTICE, CHUNK_ACKNOWLEDGMENT, BODY_NOT_SET -> {}
     }
   }
 

@@ -75,6 +75,11 @@ final class ReplicaIo implements RaftEffects {
   }
 
   @Override
+  public boolean isSending(int targetId) {
+    return host.getFrameBatcher().getChunkSender().isSending(targetId, RecordKind.RAFT, group);
+  }
+
+  @Override
   public void writeLog(LogWrite write) {
     pendingWriteIds.addLong(write.id());
     pendingWriteIndexes.addLong(

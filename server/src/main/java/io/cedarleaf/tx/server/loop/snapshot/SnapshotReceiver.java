@@ -22,7 +22,7 @@ import java.util.TreeMap;
 /**
  * Installs the snapshots that one loop receives, a few at a time. A chunk is acknowledged once the
  * store has accepted it, so a slow store slows the sender down. The final, empty chunk is
- * acknowledged only by the status INSTALLED, which the sender obtains again by resending it.
+ * acknowledged only by the status INSTALLED, which the sender obtains again by polling.
  */
 public final class SnapshotReceiver implements LoopComponent {
   private static final int MAX_INSTALL_COUNT = 8;
@@ -168,7 +168,12 @@ public final class SnapshotReceiver implements LoopComponent {
         chunksBySequence.put(message.getSequence(), message.getChunk());
       }
       installChunks();
-      reportStatus(SnapshotStatus.RECEIVING);
+      boolean isMissing =
+          message.getPoll()
+              && message.getSequence() == nextSequence
+              && !finishing
+              && !chunksBySequence.containsKey(nextSequence);
+      reportStatus(isMissing ? SnapshotStatus.CHUNK_MISSING : SnapshotStatus.RECEIVING);
     }
 
     void reportErased() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the snapshots of one loop, a few at a time. A transfer has a window of unacknowledged
- * messages, and resends the oldest of them when the receiver makes no progress.
+ * messages. Without progress it polls the receiver, and resends a chunk that is missing there.
  */
 public final class SnapshotSender implements LoopComponent {
   static final int WINDOW_SIZE = 8;
@@ -175,6 +175,15 @@ public final class SnapshotSender implements LoopComponent {
     void receiveStatus(SnapshotMessage message) {
       switch (message.getStatus()) {
         case RECEIVING -> handleAcknowledgment(message.getSequence());
+        case CHUNK_MISSING -> {
+          handleAcknowledgment(message.getSequence());
+          SnapshotMessage oldest = unacknowledged.peek();
+          if (oldest != null
+              && oldest.getSequence() == message.getSequence()
+              && !isSendingChunk()) {
+            resendMessage(oldest);
+          }
+        }
         case VERIFICATION_REQUIRED -> startVerification();
         case INSTALLED -> finishTransfer(true);
         case REFUSED, UNRECOGNIZED -> finishTransfer(false);
@@ -190,10 +199,27 @@ public final class SnapshotSender implements LoopComponent {
           || nowNanos - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {
         finishTransfer(false);
       } else if (oldest != null && nowNanos - lastResendNanos > RESEND_INTERVAL_NANOS) {
-        lastResendNanos = nowNanos;
-        context.countEvent(LoopEvent.SNAPSHOT_CHUNK_RESENT);
-        frameBatcher.send(request.targetId(), oldest);
+        // mutation chunk-snapshot-poll: replace `oldest.hasChunk()` with `false`
+        if (oldest.hasChunk()) {
+          lastResendNanos = nowNanos;
+          frameBatcher.send(
+              request.targetId(), oldest.toBuilder().setPoll(!isSendingChunk()).build());
+        } else {
+          resendMessage(oldest);
+        }
       }
+    }
+
+    private boolean isSendingChunk() {
+      return frameBatcher
+          .getChunkSender()
+          .isSending(request.targetId(), RecordKind.SNAPSHOT, request.replica().getGroup());
+    }
+
+    private void resendMessage(SnapshotMessage message) {
+      lastResendNanos = context.getNowNanos();
+      context.countEvent(LoopEvent.SNAPSHOT_CHUNK_RESENT);
+      frameBatcher.send(request.targetId(), message);
     }
 
     void closeExports() {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.frame.FrameReader;
 import io.cedarleaf.tx.server.frame.FrameRecord;
@@ -12,18 +11,14 @@ import io.cedarleaf.tx.server.frame.FrameWriter;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.frame.RecordRoute;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
-import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -33,16 +28,15 @@ final class BatchingTest {
   private static final int PEER_ID = 1;
   private static final int PEER_COUNT = 50;
 
-  private final List<FrameCopy> frames = new ArrayList<>();
-  private final List<FrameRecord> recordsToEachProcess = new ArrayList<>();
-  private final TreeSet<Long> timerNanos = new TreeSet<>();
-  private long nowNanos;
+  private final FakeEnvironment environment = new FakeEnvironment();
+  private final List<FrameCopy> frames = environment.frames;
+  private final List<FrameRecord> recordsToEachProcess = environment.recordsToEachProcess;
+  private final TreeSet<Long> timerNanos = environment.timerNanos;
   private long roundTripNanos = MILLISECONDS.toNanos(2);
-  private final LoopEnvironment environment = new FakeEnvironment();
   private final LoopContext context =
       new LoopContext(
           new LoopIdentity(0, 0, 1, 1),
-          createMap(),
+          FakeEnvironment.createMap(PEER_COUNT + 1),
           LoopOptions.DEFAULT.withMaxFrameRate(MAX_FRAME_RATE),
           environment,
           () -> {});
@@ -113,7 +107,7 @@ final class BatchingTest {
     timerNanos.clear();
 
     assertThat(startRounds()).isEqualTo(2);
-    assertThat(timerNanos).containsExactly(nowNanos + budget.getDelayNanos() / 4);
+    assertThat(timerNanos).containsExactly(environment.nowNanos + budget.getDelayNanos() / 4);
   }
 
   @Test
@@ -183,14 +177,6 @@ final class BatchingTest {
     frameBatcher.flush();
   }
 
-  private static ClusterMap createMap() {
-    ClusterMap.Builder map = ClusterMap.newBuilder();
-    for (int nodeId = 0; nodeId <= PEER_COUNT; nodeId++) {
-      map.addNodesBuilder().setNodeId(nodeId);
-    }
-    return map.build();
-  }
-
   private void sampleLoad(int requestCount) {
     nodeRequestCount = requestCount;
     for (int tick = 0; tick < 40; tick++) {
@@ -221,87 +207,11 @@ final class BatchingTest {
   }
 
   private void advanceTime(int millis) {
-    nowNanos += MILLISECONDS.toNanos(millis);
-    if (nowNanos % TickTimer.TICK_NANOS == 0) {
+    environment.nowNanos += MILLISECONDS.toNanos(millis);
+    if (environment.nowNanos % TickTimer.TICK_NANOS == 0) {
       budget.recordRoundTrip(roundTripNanos);
-      budget.tick(nowNanos / TickTimer.TICK_NANOS);
+      budget.tick(environment.nowNanos / TickTimer.TICK_NANOS);
     }
     context.runTask(frameBatcher::flush);
-  }
-
-  private final class FakeEnvironment implements LoopEnvironment {
-    @Override
-    public long getNowNanos() {
-      return nowNanos;
-    }
-
-    @Override
-    public long getEpochMicros() {
-      return 0;
-    }
-
-    @Override
-    public double pollCpuUtilization() {
-      return 0;
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return new SplittableRandom(1);
-    }
-
-    @Override
-    public void scheduleTurnEnd(Runnable task) {}
-
-    @Override
-    public int sumRequestCounts(int requestCount) {
-      return requestCount;
-    }
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public void executeInBackground(Runnable task) {}
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      timerNanos.add(nowNanos + delayNanos);
-    }
-
-    @Override
-    public ByteBufAllocator getFrameAllocator() {
-      return ByteBufAllocator.DEFAULT;
-    }
-
-    @Override
-    public void sendToNode(int nodeId, ByteBuf frame) {
-      var reader = new FrameReader();
-      reader.wrapFrame(frame);
-      frames.add(FrameCopy.decodeFrame(frame));
-      if (reader.isToEachProcess()) {
-        recordsToEachProcess.addAll(frames.getLast().records());
-      }
-      frame.release();
-    }
-
-    @Override
-    public void sendToLoop(int loopIndex, ByteBuf frame) {}
-
-    @Override
-    public long getStartMapVersion() {
-      return 0;
-    }
-
-    @Override
-    public void lowerStartMapVersion(long version) {}
-
-    @Override
-    public void storeMap(ClusterMap map) {}
-
-    @Override
-    public void reportFatalError(String message, Throwable cause) {
-      throw new AssertionError(message, cause);
-    }
   }
 }

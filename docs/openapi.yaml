@@ -174,9 +174,9 @@ components:
       additionalProperties: false
       required: [op, partition]
       properties:
-        op: {enum: [put, delete, add, append, trim, check, check_range]}
+        op: {enum: [put, delete, add, append, trim, delete_range, check, check_range]}
         partition: {$ref: '#/components/schemas/Partition'}
-        item: {type: string, description: All operations but check_range. Empty if omitted.}
+        item: {type: string, description: All operations but delete_range and check_range. Empty if omitted.}
         value: {type: string, description: put and append need this or value_base64.}
         value_base64: {type: string, contentEncoding: base64}
         expected_version:
@@ -189,7 +189,7 @@ components:
         end: {type: string, description: The lowest item above a range. No bound if empty.}
         through: {$ref: '#/components/schemas/Entry', description: trim needs this or keep_newest.}
         keep_newest: {type: integer, minimum: 0, maximum: 100000}
-        prefix: {type: string, description: For check_range. Empty if omitted.}
+        prefix: {type: string, description: For delete_range and check_range. Empty if omitted.}
         snapshot: {$ref: '#/components/schemas/Int64', description: 'Required for check_range, which also needs the header cedartx-cluster-id.'}
     Commit:
       type: object

@@ -43,6 +43,35 @@ test("the commands read a log forward, and trim through a printed position", asy
   assert.deepEqual(log?.kind === "log" && log.entries.map(({ value }) => value), ["b"]);
 });
 
+test("a resumed transaction reads its own range deletion, and a later put survives it", async () => {
+  const { partition } = createKey();
+  await commit(...["a", "b", "c", "d"].map((item) => ({ op: "add", partition, item, delta: 1 })));
+  const transaction = client.begin();
+  transaction.deleteRange(partition, { end: "d" });
+  transaction.put({ partition, item: "b" }, "text");
+
+  const resumed = await client.resume(await transaction.stage());
+  const records = await resumed.scan(partition, { limit: 2 });
+  await resumed.commit();
+
+  for (const listed of [records, (await client.scan(partition)).records])
+    assert.deepEqual(
+      listed.map(({ item, kind }) => `${item} ${kind}`),
+      ["b value", "d counter"],
+    );
+});
+
+test("the command deletes a range, and a whole partition only with --all", async () => {
+  const { partition } = createKey();
+  await commit(...["a", "b"].map((item) => ({ op: "add", partition, item, delta: 1 })));
+
+  await assert.rejects(runDataCommand("delete-range", partition, "--prefix="), /pass either --all/);
+  await runDataCommand("delete-range", partition, "--prefix=a");
+  assert.equal((await client.scan(partition)).records.length, 1);
+  await runDataCommand("delete-range", partition, "--all");
+  assert.deepEqual((await client.scan(partition)).records, []);
+});
+
 test("an invalid step is refused with the name of its field", async () => {
   const position = { commit_timestamp: "5", transaction_id: generateId(), step_index: 0 };
   const cases: [object, RegExp][] = [
@@ -56,6 +85,8 @@ test("an invalid step is refused with the name of its field", async () => {
     ],
     [{ op: "add", delta: 1, minimum: 2, maximum: 1 }, /steps\[0\]\.minimum is 2/],
     [{ op: "check_range", snapshot: "5", start: "b", end: "a" }, /steps\[0\]\.start is above end/],
+    [{ op: "delete_range", start: "b", end: "a" }, /steps\[0\]\.start is above end/],
+    [{ op: "delete_range", item: "a" }, /steps\[0\]\.item does not apply/],
     [{ op: "append", value: "", keep_newest: 1 }, /keep_newest does not apply/],
   ];
   for (const [step, message] of cases)

@@ -5,6 +5,7 @@ import type {
   Key,
   KeyRecord,
   KeyStep,
+  RangeDeletionStep,
   RangeStep,
   ReadResult,
   ScanOptions,
@@ -12,6 +13,8 @@ import type {
   Value,
   Version,
 } from "./types.js";
+
+type WriteOrCheck = KeyStep | RangeDeletionStep;
 
 interface KeyState {
   key: Required<Key>;
@@ -27,10 +30,12 @@ export class StepBuffer {
   readonly #ranges: RangeStep[] = [];
   /** The restored check_range steps, whose records this process has not seen. */
   readonly #restoredRanges: RangeStep[] = [];
+  readonly #rangeDeletions: { index: number; step: RangeDeletionStep }[] = [];
   #addedRangeCount = 0;
 
   addStep(step: Step): void {
-    if (step.op !== "check_range")
+    if (step.op === "delete_range") this.#rangeDeletions.push({ index: this.steps.length, step });
+    else if (step.op !== "check_range")
       this.#getState(step).steps.push({ index: this.steps.length, step });
     this.steps.push(step);
   }
@@ -50,6 +55,8 @@ export class StepBuffer {
     if (version !== undefined) return version;
     // The key's version is unknown, but the staged step fails after any write of it.
     if (this.#restoredRanges.some((restored) => isInRange(state.key, restored))) return "any";
+    // The transaction deletes whatever the key holds.
+    if (this.#rangeDeletions.some(({ step }) => isInRange(state.key, step))) return "any";
     throw new RefusalError(
       "INVALID_ARGUMENT",
       `partition=${key.partition} item=${state.key.item} has no validated read in this transaction; read it or pass expectedVersion`,
@@ -60,9 +67,12 @@ export class StepBuffer {
   applyRead(result: ReadResult, stepCount: number, validated: boolean): KeyRecord[] {
     return result.records.map((record) => {
       const state = this.#getState(record);
-      const steps = getSteps(state, stepCount);
+      const steps = this.#getSteps(state, stepCount);
       // A read of the transaction's own put or delete does not depend on the stored record.
-      if (validated && !steps.some((step) => step.op === "put" || step.op === "delete")) {
+      if (
+        validated &&
+        !steps.some(({ op }) => op === "put" || op === "delete" || op === "delete_range")
+      ) {
         state.readVersion = record.version;
         state.needsCheck = true;
       }
@@ -70,8 +80,9 @@ export class StepBuffer {
     });
   }
 
-  /** Returns the most stored records that the steps so far can delete. */
-  countDeletions(): number {
+  /** Returns the most stored records that the steps so far can delete, if there is a bound. */
+  countDeletions(partition: string): number | undefined {
+    if (this.#rangeDeletions.some(({ step }) => step.partition === partition)) return undefined;
     return this.steps.filter(({ op }) => op === "delete").length;
   }
 
@@ -95,7 +106,7 @@ export class StepBuffer {
     }
     for (const record of stored) records.set(this.#getState(record), record);
     const page = [...records]
-      .map(([state, record]) => getSteps(state, stepCount).reduce(applyStep, record))
+      .map(([state, record]) => this.#getSteps(state, stepCount).reduce(applyStep, record))
       .filter((record) => record.kind !== "absent")
       .sort((left, right) => compareItems(left.item, right.item) * (reverse ? -1 : 1))
       .slice(0, limit);
@@ -114,7 +125,8 @@ export class StepBuffer {
 
   /** Returns the count of appends to key among the first stepCount steps. */
   countAppends(key: Key, stepCount: number): number {
-    return getSteps(this.#getState(key), stepCount).filter(({ op }) => op === "append").length;
+    return this.#getSteps(this.#getState(key), stepCount).filter(({ op }) => op === "append")
+      .length;
   }
 
   /** Adds a step for each read and scan that no step has as its condition yet. */
@@ -128,6 +140,16 @@ export class StepBuffer {
     }
     this.steps.push(...this.#ranges.slice(this.#addedRangeCount));
     this.#addedRangeCount = this.#ranges.length;
+  }
+
+  #getSteps(state: KeyState, stepCount: number): WriteOrCheck[] {
+    return [
+      ...state.steps,
+      ...this.#rangeDeletions.filter(({ step }) => isInRange(state.key, step)),
+    ]
+      .filter(({ index }) => index < stepCount)
+      .sort((left, right) => left.index - right.index)
+      .map(({ step }) => step);
   }
 
   #getState(key: Key): KeyState {
@@ -150,10 +172,6 @@ function formatAbsentSince(snapshot: string): Version {
   return `absent@${snapshot}`;
 }
 
-function getSteps(state: KeyState, stepCount: number): KeyStep[] {
-  return state.steps.filter(({ index }) => index < stepCount).map(({ step }) => step);
-}
-
 function getConditions(state: KeyState): Version[] {
   return state.steps.flatMap(({ step }) =>
     "expected_version" in step ? [step.expected_version] : [],
@@ -161,12 +179,13 @@ function getConditions(state: KeyState): Version[] {
 }
 
 /** Returns record after step. The version stays that of the snapshot. */
-function applyStep(record: KeyRecord, step: KeyStep): KeyRecord {
+function applyStep(record: KeyRecord, step: WriteOrCheck): KeyRecord {
   const base = { partition: record.partition, item: record.item, version: record.version };
   switch (step.op) {
     case "put":
       return { ...base, kind: "value", ...extractValue(step) };
     case "delete":
+    case "delete_range":
       return { ...base, kind: "absent" };
     case "add":
       return {

@@ -149,7 +149,8 @@ export class Transaction {
     if (limit !== undefined) checkPositiveInteger("limit", limit);
     const { prefix = "", start, end, reverse } = options;
     const stepCount = this.#buffer.steps.length;
-    const storedLimit = limit && limit + this.#buffer.countDeletions();
+    const deletionCount = this.#buffer.countDeletions(partition);
+    const storedLimit = deletionCount === undefined ? undefined : limit && limit + deletionCount;
     // An own write is applied to the stored content.
     const storedOptions = { ...options, keys_only: stepCount === 0 ? keys_only : undefined };
     const page = await this.#readAtSnapshot(
@@ -181,6 +182,15 @@ export class Transaction {
 
   delete(key: Key, expectedVersion = this.#buffer.getExpectedVersion(key)): void {
     this.#addStep({ op: "delete", ...copyKey(key), expected_version: expectedVersion });
+  }
+
+  /** Deletes every item of partition in range, however many there are. It never conflicts. */
+  deleteRange(partition: string, range: ItemRange = {}): void {
+    this.#addStep({
+      op: "delete_range",
+      partition,
+      ...normalizeOptions(range, ["prefix", "start", "end"]),
+    });
   }
 
   /** Adds delta to a counter. Concurrent adds do not conflict. Outside bounds, the commit aborts. */

@@ -46,7 +46,12 @@ export interface RangeStep extends ItemRange {
   snapshot: string;
 }
 
-export type Step = KeyStep | RangeStep;
+export interface RangeDeletionStep extends ItemRange {
+  op: "delete_range";
+  partition: string;
+}
+
+export type Step = KeyStep | RangeStep | RangeDeletionStep;
 
 /** A step, or the digest of the step that was staged at the same index. */
 export type CommitStep = Step | { staged: string };

@@ -56,6 +56,7 @@
       <validValue name="CHECK" description="A condition on a key that no other effect holds exclusively.">5</validValue>
       <validValue name="CHECK_RANGE" description="The keys from key up to the EncodedKey in value. Before 0.8.0, value is empty and key is a prefix.">6</validValue>
       <validValue name="TRIM" description="value is the cedartx.v1.EntryPosition of the last removed entry. Without a commit_timestamp, that is an entry of this transaction.">7</validValue>
+      <validValue name="DELETE_RANGE" description="The keys from key up to the EncodedKey in value. Those that the transaction names have their own effects.">8</validValue>
     </enum>
     <set name="ResolveFlags" encodingType="uint8">
       <choice name="isFinal" description="The status record is final, so the staged intents go too.">0</choice>

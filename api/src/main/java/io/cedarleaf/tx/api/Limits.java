@@ -41,6 +41,10 @@ public final class Limits {
   public static final int DEFAULT_TIMEOUT_MILLIS = 5_000;
   public static final int MAX_TIMEOUT_MILLIS = 60_000;
   public static final int MAX_WAIT_MILLIS = 30_000;
+
+  /** For one transaction on one shard. */
+  public static final int MAX_DELETED_RANGE_COUNT = 100;
+
   public static final int DEFAULT_LIFETIME_SECONDS = 10 * 60;
   public static final int MAX_LIFETIME_SECONDS = 24 * 60 * 60;
   public static final int DIGEST_BYTES = 16;

@@ -35,6 +35,8 @@ public enum StepType {
   APPEND(Access.APPEND, RecordKind.LOG, DiskEffect.GROWS, Field.ITEM, Field.VALUE),
   /** Writes nothing if it removes no entry. */
   TRIM(Access.EXCLUSIVE, RecordKind.LOG, DiskEffect.DELETES, Field.ITEM, Field.TRIM_LIMIT),
+  /** Writes only the keys that exist. */
+  DELETE_RANGE(Access.EXCLUSIVE, RecordKind.ABSENT, DiskEffect.DELETES, Field.RANGE),
   CHECK(Access.CHECK, null, DiskEffect.NONE, Field.ITEM, Field.EXPECTED_VERSION),
   CHECK_RANGE(Access.CHECK, null, DiskEffect.NONE, Field.RANGE, Field.SNAPSHOT),
   /** Replaced by the step that it refers to before it is evaluated. */
@@ -89,6 +91,7 @@ public enum StepType {
       case ADD -> ADD;
       case APPEND -> APPEND;
       case TRIM -> TRIM;
+      case DELETE_RANGE -> DELETE_RANGE;
       case CHECK -> CHECK;
       case CHECK_RANGE -> CHECK_RANGE;
       case STAGED -> STAGED;

@@ -34,6 +34,11 @@ public final class Steps {
     return createStep(Operation.DELETE, key).setExpectedVersion(expectedVersion).build();
   }
 
+  /** Deletes every key in range, without a condition. */
+  public static Step deleteRange(ItemRange range) {
+    return createStep(Operation.DELETE_RANGE, range).build();
+  }
+
   public static Step add(Key key, long delta) {
     return createStep(Operation.ADD, key).setDelta(delta).build();
   }

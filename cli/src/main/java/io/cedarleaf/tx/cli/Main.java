@@ -59,6 +59,7 @@ public final class Main {
           GetCommand.class,
           WriteCommand.Put.class,
           WriteCommand.Delete.class,
+          WriteCommand.DeleteRange.class,
           WriteCommand.Add.class,
           WriteCommand.Append.class,
           WriteCommand.Trim.class,

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.client;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.CounterBounds;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -80,6 +81,10 @@ public final class BlockingTransaction {
 
   public void delete(Key key, Version expectedVersion) {
     transaction.delete(key, expectedVersion);
+  }
+
+  public void deleteRange(ItemRange range) {
+    transaction.deleteRange(range);
   }
 
   public void add(Key key, long delta) {

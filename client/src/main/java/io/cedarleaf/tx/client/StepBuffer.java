@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one transaction, and the reads that must become conditions. Not thread-safe. */
@@ -45,6 +46,7 @@ final class StepBuffer {
   /** The ranges of the restored CHECK_RANGE steps, whose records this process has not seen. */
   private final List<ItemRange> restoredRanges = new ArrayList<>();
 
+  private final List<Integer> rangeDeletionIndexes = new ArrayList<>();
   private int addedRangeCount;
   private boolean startedStaging;
 
@@ -70,7 +72,9 @@ final class StepBuffer {
     Limits.checkLimit("step count", steps.size() + 1L, Limits.MAX_STEP_COUNT);
     // Key.getItemBytes, which a scan calls, replaces an unpaired surrogate within the key itself.
     Unicode.checkUnicode("item", step.getKey().getItem());
-    if (step.getOperation() != Operation.CHECK_RANGE) {
+    if (step.getOperation() == Operation.DELETE_RANGE) {
+      rangeDeletionIndexes.add(steps.size());
+    } else if (step.getOperation() != Operation.CHECK_RANGE) {
       getState(step.getKey()).stepIndexes.add(steps.size());
     }
     steps.add(step);
@@ -96,6 +100,10 @@ final class StepBuffer {
     if (restoredRanges.stream().anyMatch(range -> range.containsKey(key))) {
       return Versions.ANY;
     }
+    // The transaction deletes whatever the key holds.
+    if (streamRangeDeletions(key).findAny().isPresent()) {
+      return Versions.ANY;
+    }
     throw InvalidRequestException.createInvalid(
         "partition=%s item=%s has no validated read in this transaction; read it or pass expectedVersion"
             .formatted(key.getPartition(), key.getItem()));
@@ -108,9 +116,7 @@ final class StepBuffer {
       KeyState state = getState(record.getKey());
       List<Step> keySteps = getKeySteps(state, stepCount);
       // A read of the transaction's own put or delete does not depend on the stored record.
-      if (validated
-          && keySteps.stream()
-              .noneMatch(step -> WriteOverlay.isWrite(step) && step.hasExpectedVersion())) {
+      if (validated && keySteps.stream().noneMatch(WriteOverlay::replacesRecord)) {
         state.readVersion = record.getVersion();
         state.needsCheck = true;
       }
@@ -119,7 +125,12 @@ final class StepBuffer {
     return records;
   }
 
-  /** Returns the most stored records in range that the steps so far can delete. */
+  boolean hasRangeDeletion(String partition) {
+    return rangeDeletionIndexes.stream()
+        .anyMatch(index -> steps.get(index).getKey().getPartition().equals(partition));
+  }
+
+  /** Returns the most stored records in range that the steps on single keys can delete. */
   int countWrittenKeys(ItemRange range) {
     return (int)
         keys.values().stream()
@@ -255,9 +266,20 @@ final class StepBuffer {
   }
 
   private List<Step> getKeySteps(KeyState state, int stepCount) {
-    return state.stepIndexes.isEmpty()
-        ? List.of()
-        : state.stepIndexes.stream().filter(index -> index < stepCount).map(steps::get).toList();
+    if (state.stepIndexes.isEmpty() && rangeDeletionIndexes.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(state.stepIndexes.stream(), streamRangeDeletions(state.key))
+        .filter(index -> index < stepCount)
+        .sorted()
+        .map(steps::get)
+        .toList();
+  }
+
+  /** Returns the indexes of the DELETE_RANGE steps that include key. */
+  private Stream<Integer> streamRangeDeletions(Key key) {
+    return rangeDeletionIndexes.stream()
+        .filter(index -> ItemRange.of(steps.get(index)).containsKey(key));
   }
 
   /** Returns the part of range that a scan has covered when it ends at lastItem. */

@@ -151,6 +151,11 @@ public final class Transaction {
     addStep(Steps.delete(key, expectedVersion));
   }
 
+  /** Deletes every key in range, however many there are. It never conflicts. */
+  public void deleteRange(ItemRange range) {
+    addStep(Steps.deleteRange(range));
+  }
+
   /** Adds delta to a counter. Concurrent adds do not conflict. */
   public void add(Key key, long delta) {
     addStep(Steps.add(key, delta));
@@ -315,7 +320,7 @@ public final class Transaction {
     Limits.checkLimit("limit", Integer.toUnsignedLong(scan.getLimit()), Limits.MAX_PAGE_SIZE);
     int stepCount = buffer.getSteps().size();
     int storedLimit =
-        scan.getLimit() == 0
+        (scan.getLimit() == 0 || buffer.hasRangeDeletion(scan.getPartition()))
             ? PagedRead.NO_RECORD_LIMIT
             : scan.getLimit() + buffer.countWrittenKeys(ItemRange.of(scan));
     return readAtSnapshot(

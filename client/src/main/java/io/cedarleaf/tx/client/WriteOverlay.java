@@ -18,6 +18,11 @@ final class WriteOverlay {
     return StepType.of(step).isWrite();
   }
 
+  /** Returns whether the record after step does not depend on the one before. */
+  static boolean replacesRecord(Step step) {
+    return isWrite(step) && (step.hasExpectedVersion() || StepType.of(step).hasRange());
+  }
+
   /** Returns record after the given steps on its key. The version stays that of the snapshot. */
   static KeyRecord applySteps(KeyRecord record, List<Step> steps) {
     if (steps.isEmpty()) {
@@ -28,7 +33,8 @@ final class WriteOverlay {
       result =
           switch (StepType.of(step)) {
             case PUT -> result.setKind(RecordKind.VALUE).setValue(step.getValue());
-            case DELETE -> result.clear().setKey(record.getKey()).setVersion(record.getVersion());
+            case DELETE, DELETE_RANGE ->
+                result.clear().setKey(record.getKey()).setVersion(record.getVersion());
             case ADD ->
                 result
                     .setKind(RecordKind.COUNTER)

@@ -182,7 +182,8 @@ public record ClusterConfig(
             chooseValue(random, 4, 16_384, 16_384, 16_384),
             TransactionOptions.DEFAULT.maxRequestBytes(),
             chooseValue(random, 2, 4, 32),
-            chooseValue(random, 0, 0, 0, TransactionOptions.DEFAULT.maxDirectTimestampNodeCount())),
+            chooseValue(random, 0, 0, 0, TransactionOptions.DEFAULT.maxDirectTimestampNodeCount()),
+            /* batchKeyCount= */ 1),
         new RaftOptions(
             raft.heartbeatTicks(),
             raft.minElectionTicks(),

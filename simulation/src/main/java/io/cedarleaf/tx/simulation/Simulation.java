@@ -340,6 +340,7 @@ public final class Simulation {
             status ->
                 status.getValidatedIntentCount() == 0
                     && status.getStagedIntentCount() == 0
+                    && status.getPendingRangeCount() == 0
                     && status.getOpenTransactionCount() == 0);
   }
 

@@ -189,6 +189,7 @@ final class Shard implements GroupReplica {
         .setRestoring(state.maintenance.isRestoring())
         .setValidatedIntentCount(state.validatedIntents.size())
         .setOldestIntentAgeMillis(leader == null ? 0 : leader.getOldestIntentAgeMillis())
+        .setPendingRangeCount(state.pendingRanges.size())
         .setStagedIntentCount(state.stagedIntents.size())
         .setOpenTransactionCount(state.openRecords.size());
   }

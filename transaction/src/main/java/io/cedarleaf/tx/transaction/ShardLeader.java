@@ -309,6 +309,7 @@ final class ShardLeader {
       reader.tick();
       leadership.recentWrites.tick();
       validator.keys.tick();
+      validator.expander.tick();
       sweeper.tick();
       purger.tick();
       // mutation deletion-abort-details: delete statement

@@ -148,6 +148,7 @@ final class TextResponses {
               step.hasThrough()
                   ? " through=" + EntryPositions.formatPosition(step.getThrough())
                   : " keep_newest=" + step.getKeepNewest();
+          case DELETE_RANGE -> formatItemBounds(step);
           case CHECK_RANGE -> formatItemBounds(step) + " snapshot=" + step.getSnapshot();
           case DELETE, CHECK, STAGED -> "";
         };

@@ -3,6 +3,8 @@ package io.cedarleaf.tx.cli.data;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -30,14 +32,6 @@ public abstract class WriteCommand extends DataCommand {
   @Parameters(index = "0", paramLabel = "PARTITION", description = "The key's partition.")
   private String partition;
 
-  @Parameters(
-      index = "1",
-      arity = "0..1",
-      paramLabel = "ITEM",
-      showDefaultValue = Visibility.NEVER,
-      description = "The key's item. Empty if omitted.")
-  private String item = "";
-
   @Option(
       names = "--id",
       preprocessor = AttachedText.class,
@@ -46,19 +40,56 @@ public abstract class WriteCommand extends DataCommand {
       description = "The transaction ID, generated if omitted. One ID applies at most once.")
   private @Nullable String id;
 
-  abstract Step buildStep(Key key, SnapshotGuard guard) throws IOException;
+  abstract Step buildPartitionStep(String partitionName, SnapshotGuard guard) throws IOException;
 
   @Override
   final Request.Builder buildRequest(CedartxClient client, SnapshotGuard guard) throws IOException {
     return Request.newBuilder()
         .setCommit(
             CommitRequest.newBuilder()
-                .addSteps(buildStep(Steps.key(partition, item), guard))
+                .addSteps(buildPartitionStep(partition, guard))
                 .setId(id == null ? client.generateId(partition) : TransactionIds.parseId(id)));
   }
 
+  /** A command whose step names one key. */
+  public abstract static class KeyCommand extends WriteCommand {
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "ITEM",
+        showDefaultValue = Visibility.NEVER,
+        description = "The key's item. Empty if omitted.")
+    private String item = "";
+
+    abstract Step buildStep(Key key, SnapshotGuard guard) throws IOException;
+
+    @Override
+    final Step buildPartitionStep(String partitionName, SnapshotGuard guard) throws IOException {
+      return buildStep(Steps.key(partitionName, item), guard);
+    }
+  }
+
+  @Command(name = "delete-range", description = "Delete every item of a partition in a range.")
+  public static final class DeleteRange extends WriteCommand {
+    @Mixin private RangeOptions rangeOptions;
+
+    @Option(names = "--all", description = "Delete every item of the partition.")
+    private boolean deletesAll;
+
+    @Override
+    Step buildPartitionStep(String partitionName, SnapshotGuard guard) {
+      ItemRange range = rangeOptions.createRange(partitionName);
+      // An unset shell variable must not widen the range to the whole partition.
+      if (deletesAll != range.equals(ItemRange.ofPrefix(partitionName, ""))) {
+        throw InvalidRequestException.createInvalid(
+            "pass either --all, or a --prefix, --start or --end that is not empty");
+      }
+      return Steps.deleteRange(range);
+    }
+  }
+
   @Command(name = "put", description = "Write a value if the key has the expected version.")
-  public static final class Put extends WriteCommand {
+  public static final class Put extends KeyCommand {
     @ArgGroup(multiplicity = "1")
     private ValueOptions value;
 
@@ -71,7 +102,7 @@ public abstract class WriteCommand extends DataCommand {
   }
 
   @Command(name = "delete", description = "Delete a key if it has the expected version.")
-  public static final class Delete extends WriteCommand {
+  public static final class Delete extends KeyCommand {
     @Mixin private ConditionOption condition;
 
     @Override
@@ -81,7 +112,7 @@ public abstract class WriteCommand extends DataCommand {
   }
 
   @Command(name = "add", description = "Add to a counter.")
-  public static final class Add extends WriteCommand {
+  public static final class Add extends KeyCommand {
     @Option(
         names = "--delta",
         paramLabel = "N",
@@ -111,7 +142,7 @@ public abstract class WriteCommand extends DataCommand {
   }
 
   @Command(name = "append", description = "Append an entry to a log.")
-  public static final class Append extends WriteCommand {
+  public static final class Append extends KeyCommand {
     @ArgGroup(multiplicity = "1")
     private ValueOptions value;
 
@@ -122,7 +153,7 @@ public abstract class WriteCommand extends DataCommand {
   }
 
   @Command(name = "trim", description = "Remove the oldest entries of a log.")
-  public static final class Trim extends WriteCommand {
+  public static final class Trim extends KeyCommand {
     @ArgGroup(multiplicity = "1")
     private TrimOptions limit;
 

@@ -73,7 +73,7 @@ public final class JsonRequests {
           "changed_since",
           "wait_millis");
   private static final String OPERATION_NAMES =
-      "put, delete, add, append, trim, check or check_range";
+      "put, delete, add, append, trim, delete_range, check or check_range";
 
   private JsonRequests() {}
 

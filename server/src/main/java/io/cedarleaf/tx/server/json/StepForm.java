@@ -13,6 +13,7 @@ enum StepForm {
   ADD(Operation.ADD, "partition", "item", "delta", "minimum", "maximum"),
   APPEND(Operation.APPEND, "partition", "item", "value", "value_base64"),
   TRIM(Operation.TRIM, "partition", "item", "through", "keep_newest"),
+  DELETE_RANGE(Operation.DELETE_RANGE, "partition", "prefix", "start", "end"),
   CHECK(Operation.CHECK, "partition", "item", "expected_version"),
   CHECK_RANGE(Operation.CHECK_RANGE, "partition", "prefix", "start", "end", "snapshot");
 
@@ -44,6 +45,7 @@ enum StepForm {
       case ADD -> ADD;
       case APPEND -> APPEND;
       case TRIM -> TRIM;
+      case DELETE_RANGE -> DELETE_RANGE;
       case CHECK -> CHECK;
       case CHECK_RANGE -> CHECK_RANGE;
       case STAGED -> throw new IllegalArgumentException("operation=STAGED has no op in JSON");

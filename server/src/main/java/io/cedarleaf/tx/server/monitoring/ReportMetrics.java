@@ -64,6 +64,10 @@ final class ReportMetrics {
               "oldest_intent_age_seconds",
               "For how long this leader has held its oldest validated intent",
               r -> r.getOldestIntentAgeMillis() / 1e3),
+          new ReplicaGauge(
+              "pending_ranges",
+              "Deleted ranges whose keys do not all have tombstones yet",
+              ReplicaStatus::getPendingRangeCount),
           new ReplicaGauge("staged_intents", "Staged intents", ReplicaStatus::getStagedIntentCount),
           new ReplicaGauge(
               "open_transactions",

@@ -4,6 +4,8 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
@@ -114,6 +116,16 @@ public final class EncodedKey implements Comparable<EncodedKey> {
       lastWord = (lastWord << Byte.SIZE) | Byte.toUnsignedLong(buffer.getByte(offset + index));
     }
     return mixBits(hash ^ lastWord);
+  }
+
+  public static EncodedKey parseBytes(ByteString bytes) {
+    return new EncodedKey().wrap(new UnsafeBuffer(bytes.toByteArray()), 0, bytes.size());
+  }
+
+  public ByteString toByteString() {
+    byte[] bytes = new byte[getLength()];
+    getBuffer().getBytes(getOffset(), bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   /** Returns an equal key that owns its memory. */

@@ -27,4 +27,12 @@ public record KeyRange(EncodedKey start, EncodedKey end) {
   private static EncodedKey encodeItem(ItemRange range, String item) {
     return EncodedKey.encodeKey(Steps.key(range.partition(), item));
   }
+
+  public boolean isEmpty() {
+    return start.equals(end);
+  }
+
+  public boolean overlapsRange(KeyRange other) {
+    return Comparators.max(start, other.start).compareTo(Comparators.min(end, other.end)) < 0;
+  }
 }

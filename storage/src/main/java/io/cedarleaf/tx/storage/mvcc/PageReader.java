@@ -14,6 +14,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.LostValueException;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.shard.PendingRanges;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,8 +39,8 @@ final class PageReader {
     this.remainingBytes = sizeBytes;
   }
 
-  BackupPage readRecords(long snapshot, ByteString pageCursor) {
-    var reader = new RecordReader(keys.group(), view);
+  BackupPage readRecords(long snapshot, PendingRanges pendingRanges, ByteString pageCursor) {
+    var reader = new RecordReader(keys.group(), view, pendingRanges);
     Cursor cursor = view.getCursor(Table.DATA);
     byte[] row = cursor.seek(decodeCursor(pageCursor));
     while (row != null && remainingBytes > 0) {
@@ -48,7 +49,8 @@ final class PageReader {
       remainingBytes -= ROW_OVERHEAD_BYTES + row.length;
       if (recordKey.getTimestamp(row) > snapshot) {
         row = cursor.seek(recordKey.createBound(snapshot));
-      } else if (type == RecordKey.TOMBSTONE) {
+      } else if (recordKey.getType(reader.maskRow(recordKey, row, snapshot))
+          == RecordKey.TOMBSTONE) {
         row = cursor.seek(recordKey.createEnd());
       } else if (type == RecordKey.LOG_ENTRY || type == RecordKey.TRIM) {
         KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);

@@ -138,10 +138,13 @@ final class RangeScanner {
   /**
    * Adds or skips a key, or ends the page before it and returns false.
    *
-   * @param row the newest row at the snapshot, or null to skip the key
-   * @param isAtRow whether the cursor is at row. If not, it does not move.
+   * @param storedRow the newest row at the snapshot, or null to skip the key
+   * @param isAtRow whether the cursor is at storedRow. If not, it does not move.
    */
-  private boolean visitKey(RecordKey recordKey, byte @Nullable [] row, boolean isAtRow) {
+  private boolean visitKey(RecordKey recordKey, byte @Nullable [] storedRow, boolean isAtRow) {
+    // mutation range-mask-scan: replace `reader.maskRow(recordKey, storedRow, snapshot)` with
+    // `storedRow`
+    byte[] row = storedRow == null ? null : reader.maskRow(recordKey, storedRow, snapshot);
     // mutation storage-scan-page-work: replace `++skippedCount` with `skippedCount`
     boolean fits =
         (row == null || !isListed(recordKey, row))

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.mvcc;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.mvcc.RecordReader.RangeProgress;
+import io.cedarleaf.tx.storage.shard.PendingRanges;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record RangeSearch(
     int group,
     AsyncStore store,
+    PendingRanges pendingRanges,
     KeyRange range,
     long snapshot,
     BooleanSupplier hasExpired,
@@ -28,7 +30,8 @@ record RangeSearch(
         view ->
             hasExpired.getAsBoolean()
                 ? EXPIRED
-                : new RecordReader(group, view).findWriteSince(range, snapshot, firstRow),
+                : new RecordReader(group, view, pendingRanges)
+                    .findWriteSince(range, snapshot, firstRow),
         progress -> {
           if (progress.nextRow() == null || progress.equals(EXPIRED)) {
             callback.accept(progress);

@@ -25,10 +25,14 @@ import io.cedarleaf.tx.storage.key.RecordKey;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.shard.PendingRanges;
+import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
+import io.cedarleaf.tx.storage.shard.ShardStore.MaskedKeys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,23 +48,27 @@ final class RecordReader {
   /** The most keys that one query passes without a result. Each may cost a seek. */
   static final int MAX_SKIPPED_KEY_COUNT = 1_000;
 
+  private static final int MAX_MASKED_KEY_BYTES = 256 << 10;
+
   /** What one part of a range check found. nextRow is null once the check has ended. */
   record RangeProgress(Optional<KeyRecord> write, @Nullable ByteString nextRow) {}
 
   private final int group;
   private final View view;
+  private final PendingRanges pendingRanges;
   private final @Nullable LoadCharge charge;
   private long remainingBytes = Limits.MAX_RESULT_BYTES;
 
   /** The log entries that were loaded and did not fit. Each log of a read can have one. */
   private long discardedBytes;
 
-  RecordReader(int group, View view) {
-    this(group, view, null);
+  RecordReader(int group, View view, PendingRanges pendingRanges) {
+    this(group, view, pendingRanges, null);
   }
 
   /** The methods that return a Response then throw what {@link LoadCharge#addBytes} throws. */
-  RecordReader(int group, View view, @Nullable LoadCharge charge) {
+  RecordReader(int group, View view, PendingRanges pendingRanges, @Nullable LoadCharge charge) {
+    this.pendingRanges = pendingRanges;
     this.group = group;
     this.view = view;
     this.charge = charge;
@@ -97,8 +105,10 @@ final class RecordReader {
         row = getCursor().seek(recordKey.createBound(RecordKey.NEWEST));
         continue;
       }
-      if (recordKey.getTimestamp(row) > snapshot) {
-        KeyRecord write = describeRow(recordKey.decodeKey(), recordKey, row).build();
+      // mutation range-mask-check: replace `maskRow(recordKey, row, RecordKey.NEWEST)` with `row`
+      byte[] newestRow = maskRow(recordKey, row, RecordKey.NEWEST);
+      if (recordKey.getTimestamp(newestRow) > snapshot) {
+        KeyRecord write = describeRow(recordKey.decodeKey(), recordKey, newestRow).build();
         return new RangeProgress(Optional.of(write), null);
       }
       row = skipKey(recordKey, row);
@@ -106,11 +116,44 @@ final class RecordReader {
     return new RangeProgress(Optional.empty(), null);
   }
 
+  /** The heads have no totals. */
+  MaskedKeys findMaskedKeys(DeletedRange range, int maxKeyCount) {
+    var headsByKey = new LinkedHashMap<EncodedKey, Head>();
+    byte[] endRow = RecordKey.prependGroup(group, range.keys().end()).getStart();
+    byte[] row = getCursor().seek(RecordKey.prependGroup(group, range.keys().start()).getStart());
+    int keyCount = 0;
+    int sizeBytes = 0;
+    while (row != null && Arrays.compareUnsigned(row, endRow) < 0) {
+      var recordKey = RecordKey.extractFromRow(row);
+      if (recordKey.isStartRow(row)) {
+        row = getCursor().seek(recordKey.createBound(RecordKey.NEWEST));
+        continue;
+      }
+      if (keyCount++ == maxKeyCount || sizeBytes >= MAX_MASKED_KEY_BYTES) {
+        return new MaskedKeys(headsByKey, recordKey.toEncodedKey());
+      }
+      RecordKind kind = getKind(recordKey, row);
+      if (kind != RecordKind.ABSENT && recordKey.getTimestamp(row) < range.timestamp()) {
+        headsByKey.put(recordKey.toEncodedKey(), new Head(kind, recordKey.getTimestamp(row), 0, 0));
+        sizeBytes += row.length;
+      }
+      row = skipKey(recordKey, row);
+    }
+    return new MaskedKeys(headsByKey, null);
+  }
+
+  /** See {@link PendingRanges#maskRow}. */
+  byte[] maskRow(RecordKey recordKey, byte[] row, long snapshot) {
+    return pendingRanges.maskRow(recordKey, row, snapshot);
+  }
+
   /** Reads one key that has a value of version at the snapshot. A get is cheaper than a seek. */
   Response readValue(ReadRequest request, long version) {
     var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
-    byte[] row = recordKey.createRow(version, RecordKey.VALUE);
-    byte[] value = view.getValue(Table.DATA, row);
+    byte[] row =
+        maskRow(recordKey, recordKey.createRow(version, RecordKey.VALUE), request.getSnapshot());
+    byte[] value =
+        recordKey.getType(row) == RecordKey.VALUE ? view.getValue(Table.DATA, row) : null;
     if (value == null) {
       return readRecords(request, /* reservedBytes= */ 0);
     }
@@ -206,10 +249,14 @@ final class RecordReader {
     return filterRow(recordKey, getCursor().seek(recordKey.createBound(snapshot)));
   }
 
-  /** Like seekVersion, but returns null for a tombstone. */
+  /** Like seekVersion, but returns null for a tombstone or a masked row. */
   private byte @Nullable [] seekSnapshot(RecordKey recordKey, long snapshot) {
     byte[] row = seekVersion(recordKey, snapshot);
-    return row == null || recordKey.getType(row) == RecordKey.TOMBSTONE ? null : row;
+    // mutation range-mask-read: replace `maskRow(recordKey, row, snapshot)` with `row`
+    return (row == null
+            || recordKey.getType(maskRow(recordKey, row, snapshot)) == RecordKey.TOMBSTONE)
+        ? null
+        : row;
   }
 
   /** Reads a key at snapshot, except for a log's entries. */

@@ -50,7 +50,10 @@ import io.cedarleaf.tx.storage.proto.SliceDigest;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.shard.CachedRow;
+import io.cedarleaf.tx.storage.shard.PendingRanges;
+import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
+import io.cedarleaf.tx.storage.shard.ShardStore.MaskedKeys;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
 import java.io.IOException;
@@ -91,6 +94,9 @@ final class VersionedStore implements ReplicaStore {
 
   /** Releases before 0.8.0, which wrote no start rows, may have deleted logs up to here. */
   private long openedTimestamp;
+
+  /** A load uses the value at its start, since a range can end while the load runs. */
+  private PendingRanges pendingRanges = PendingRanges.NONE;
 
   private boolean hasInstalledLostValue;
   private boolean filterLoaded;
@@ -150,6 +156,19 @@ final class VersionedStore implements ReplicaStore {
   public void putLogTombstone(EncodedKey key, long timestamp) {
     putTombstone(key, timestamp);
     putDeletionStartRow(key, timestamp);
+  }
+
+  @Override
+  public void setPendingRanges(PendingRanges ranges) {
+    pendingRanges = ranges;
+  }
+
+  @Override
+  public void findMaskedKeys(DeletedRange range, int maxKeyCount, Consumer<MaskedKeys> callback) {
+    loadRange(
+        view ->
+            new RecordReader(group, view, PendingRanges.NONE).findMaskedKeys(range, maxKeyCount),
+        callback);
   }
 
   @Override
@@ -222,7 +241,11 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public @Nullable CachedRow findNewestRow(EncodedKey key, long snapshot) {
-    return index.findNewestRow(key, snapshot);
+    CachedRow row = index.findNewestRow(key, snapshot);
+    // mutation range-mask-cached-row: replace statement with `return row;`
+    return (row != null && pendingRanges.findMaskTimestamp(key, row.getTimestamp(), snapshot) == 0)
+        ? row
+        : null;
   }
 
   @Override
@@ -237,7 +260,14 @@ final class VersionedStore implements ReplicaStore {
                 callback.accept(progress.write());
               }
             });
-    new RangeSearch(group, store, range, snapshot, createExpiryCheck(timeoutMillis), completion)
+    new RangeSearch(
+            group,
+            store,
+            pendingRanges,
+            range,
+            snapshot,
+            createExpiryCheck(timeoutMillis),
+            completion)
         .searchFrom(null);
   }
 
@@ -339,9 +369,11 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void readRecordPage(
       long snapshot, ByteString cursor, int sizeBytes, Consumer<BackupPage> callback) {
+    // mutation range-mask-backup: replace `pendingRanges` with `PendingRanges.NONE`
+    PendingRanges ranges = pendingRanges;
     store.loadOrdered(
         keys.createEnd(),
-        view -> new PageReader(keys, view, sizeBytes).readRecords(snapshot, cursor),
+        view -> new PageReader(keys, view, sizeBytes).readRecords(snapshot, ranges, cursor),
         trackLoad(callback));
   }
 
@@ -486,6 +518,7 @@ final class VersionedStore implements ReplicaStore {
     filterLoaded = true;
     lostValues.applyIndex(LostValueIndex.EMPTY);
     hasInstalledLostValue = false;
+    pendingRanges = PendingRanges.NONE;
     headLoader.cancelLoads();
     index.clear(/* storeIsEmpty= */ true);
     store.submitBarrier(rows -> rows.deleteRows(keys.createStart(), keys.createEnd()));
@@ -612,7 +645,8 @@ final class VersionedStore implements ReplicaStore {
 
   private void readHead(EncodedKey key, Consumer<Head> callback) {
     var recordKey = RecordKey.prependGroup(group, key);
-    loadPoint(view -> new RecordReader(group, view).readHead(recordKey), callback);
+    loadPoint(
+        view -> new RecordReader(group, view, PendingRanges.NONE).readHead(recordKey), callback);
   }
 
   private Consumer<Response> cacheValues(Consumer<Response> callback) {
@@ -655,10 +689,11 @@ final class VersionedStore implements ReplicaStore {
       int timeoutMillis,
       Function<RecordReader, Response> read,
       Consumer<Response> callback) {
+    PendingRanges ranges = pendingRanges;
     loadChargedResult(
         isPoint,
         timeoutMillis,
-        (view, charge) -> read.apply(new RecordReader(group, view, charge)),
+        (view, charge) -> read.apply(new RecordReader(group, view, ranges, charge)),
         callback);
   }
 

@@ -16,7 +16,9 @@ import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
+import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
@@ -46,6 +48,9 @@ public interface ShardStore {
     public static final Head NEVER_WRITTEN = new Head(RecordKind.ABSENT, 0, 0, 0);
   }
 
+  /** Some masked keys of a range, and the key at which the search continues, or null at its end. */
+  record MaskedKeys(Map<EncodedKey, Head> headsByKey, @Nullable EncodedKey nextKey) {}
+
   /** A row of the state that a state machine also keeps in memory. table is from 0 to 127. */
   record StateRow(int table, ByteString key, ByteString value) {}
 
@@ -62,6 +67,12 @@ public interface ShardStore {
 
   /** Like putTombstone, for a key that may hold a log. */
   void putLogTombstone(EncodedKey key, long timestamp);
+
+  /** Every read that starts later treats the masked keys as deleted. Heads do not. */
+  void setPendingRanges(PendingRanges ranges);
+
+  /** Searches up to maxKeyCount keys of range for those that it masks. */
+  void findMaskedKeys(DeletedRange range, int maxKeyCount, Consumer<MaskedKeys> callback);
 
   /** Removes a log's entries up to the one at position, which no earlier trim has removed. */
   void putTrim(EncodedKey key, long timestamp, EntryPosition position);

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.storage.shard.PendingRanges;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,9 @@ class RangeScannerTest {
 
     try (View view = new ViewWithoutLookups(store.openPrefixView())) {
       assertThatThrownBy(
-              () -> new RecordReader(1, view).scanRecords(scan, /* listsAllKeys= */ false))
+              () ->
+                  new RecordReader(1, view, PendingRanges.NONE)
+                      .scanRecords(scan, /* listsAllKeys= */ false))
           .hasMessageContaining("a row was removed during the scan");
     }
   }

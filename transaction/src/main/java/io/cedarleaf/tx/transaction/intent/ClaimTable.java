@@ -11,6 +11,7 @@ import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
+import io.cedarleaf.tx.transaction.intent.DeletionClaims.Deletion;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClaimTable {
   /** The time between the folds of a counter, and the age of the deltas that one takes. */
   private static final long FOLD_DELAY = Timestamps.toInterval(Duration.ofMillis(100));
+
+  public final DeletionClaims deletions = new DeletionClaims();
 
   private final Leadership leadership;
   private final KeyCache keys;
@@ -108,6 +111,11 @@ public final class ClaimTable {
     rangeClaims.findClaims(writtenKeys).forEach(action);
   }
 
+  /** Returns the claims that check a part of ranges. */
+  public List<Claim> findRangeClaims(RangeIndex<?> ranges) {
+    return rangeClaims.findClaims(ranges);
+  }
+
   /** Returns the range checks of each running validation, which are told of committed writes. */
   public Set<RangeIndex<RangeCheck>> getRangeChecks() {
     return rangeChecks;
@@ -129,6 +137,13 @@ public final class ClaimTable {
     claim.lastUse = use;
     keys.retainKey(use.key);
     use.key.addUse(use);
+  }
+
+  /** range must not be empty. */
+  public void addDeletion(Claim claim, KeyRange range) {
+    KeyState firstKey = keys.getKey(range.start());
+    addKeyUse(claim, firstKey, Access.EXCLUSIVE);
+    deletions.addDeletion(new Deletion(claim, range, firstKey));
   }
 
   public void addRangeUse(Claim claim, KeyRange range) {
@@ -192,6 +207,10 @@ public final class ClaimTable {
         addRangeUse(intent, effects.decodeRange());
         continue;
       }
+      if (type == EffectType.DELETE_RANGE) {
+        addDeletion(intent, effects.decodeRange());
+        continue;
+      }
       KeyState key = keys.getKey(effects.getKey());
       KeyUse previous = intent.lastUse;
       // One use covers all appends to a log.
@@ -214,7 +233,7 @@ public final class ClaimTable {
   private static @Nullable RecordKind getWrittenKind(EffectType type) {
     return switch (type) {
       case VALUE -> RecordKind.VALUE;
-      case TOMBSTONE -> RecordKind.ABSENT;
+      case TOMBSTONE, DELETE_RANGE -> RecordKind.ABSENT;
       case DELTA -> RecordKind.COUNTER;
       case LOG_ENTRY, TRIM -> RecordKind.LOG;
       case CHECK, CHECK_RANGE -> null;
@@ -224,7 +243,7 @@ public final class ClaimTable {
 
   private static Access getAccess(EffectType type) {
     return switch (type) {
-      case VALUE, TOMBSTONE, TRIM -> Access.EXCLUSIVE;
+      case VALUE, TOMBSTONE, TRIM, DELETE_RANGE -> Access.EXCLUSIVE;
       case DELTA -> Access.ADD;
       case LOG_ENTRY -> Access.APPEND;
       case CHECK, CHECK_RANGE -> Access.CHECK;
@@ -258,6 +277,7 @@ public final class ClaimTable {
     if (hasRangeUses()) {
       rangeClaims.removeClaim(claim);
     }
+    deletions.removeClaim(claim);
     if (claim instanceof Intent intent && !intent.isHomeIntent) {
       intents.remove(intent.idHigh, intent.idLow);
       intentBytes -= intent.sizeBytes;
@@ -277,6 +297,9 @@ public final class ClaimTable {
     // intent.firstUse.writtenKind != null ? commitTimestamp : 0`
     // mutation transaction-commit-floor: delete statement
     leadership.raiseFloor(commitTimestamp);
+    if (deletions.size() > 0) {
+      deletions.findDeletions(intent).forEach(deletion -> reportDeletion(deletion.range()));
+    }
     releaseClaim(intent);
     for (KeyUse use = intent.firstUse; use != null; use = use.next) {
       if (use.writtenKind != null) {
@@ -287,6 +310,14 @@ public final class ClaimTable {
     }
     if (!rangeChecks.isEmpty()) {
       reportWrites(intent, commitTimestamp);
+    }
+  }
+
+  private void reportDeletion(KeyRange range) {
+    leadership.recentWrites.recordWrite(range.start());
+    for (RangeIndex<RangeCheck> checks : rangeChecks) {
+      // mutation range-running-check: delete statement
+      checks.listValues().forEach(check -> check.needsSearch |= check.range.overlapsRange(range));
     }
   }
 

@@ -38,6 +38,10 @@ final class IntervalTree<V> {
       maxEnd = range.end();
     }
 
+    KeyRange getRange() {
+      return range;
+    }
+
     private boolean precedes(Node<V> other) {
       int order = range.start().compareTo(other.range.start());
       return order < 0 || (order == 0 && sequence < other.sequence);

@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
@@ -47,6 +48,17 @@ public final class KeyCache {
   /** Returns the state of a key that is in use, or is not evicted yet. */
   public @Nullable KeyState findKey(EncodedKey key) {
     return activeKeys.findState(key, key.hashCode());
+  }
+
+  /** Returns the timestamp of the pending range that masks the key's newest version, or 0. */
+  long findMaskTimestamp(KeyState state) {
+    return state.kind == RecordKind.ABSENT
+        ? 0
+        : leadership
+            .state
+            .pendingRanges
+            .getRanges()
+            .findMaskTimestamp(state.key, state.version, Long.MAX_VALUE);
   }
 
   /** Returns the keys in ranges that have a claim. The result is valid until a key is added. */
@@ -137,7 +149,9 @@ public final class KeyCache {
   }
 
   private void evictKey(KeyState state) {
-    if (state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
+    // The base of a masked counter could follow its tombstone in the log, and outlive it.
+    if (state.unfoldedCount >= leadership.context.options.foldDeltaCount()
+        && findMaskTimestamp(state) == 0) {
       proposeFold(state, new Total(state.version, state.getTotal()), 0);
     }
     activeKeys.removeState(state);

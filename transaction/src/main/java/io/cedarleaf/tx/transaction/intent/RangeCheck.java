@@ -20,6 +20,9 @@ public final class RangeCheck {
   /** The key of the first conflict, once the validation has retained it to report its version. */
   public @Nullable KeyState conflictKey;
 
+  /** A range deletion has committed since the search began. Only a search tells if it met a key. */
+  public boolean needsSearch;
+
   public RangeCheck(KeyRange range, long snapshot) {
     this.range = range;
     this.snapshot = snapshot;

@@ -39,6 +39,17 @@ final class RangeClaimIndex {
     }
   }
 
+  /** Returns the claims that overlap ranges. It visits every range of every claim. */
+  List<Claim> findClaims(RangeIndex<?> ranges) {
+    return rangesByClaim.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().nodes.stream()
+                    .anyMatch(node -> ranges.overlapsRange(node.getRange())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Returns each claim that has one of keys in a range, once, ordered by sequence. */
   Collection<Claim> findClaims(NavigableSet<EncodedKey> keys) {
     var claimsBySequence = new TreeMap<Long, Claim>();

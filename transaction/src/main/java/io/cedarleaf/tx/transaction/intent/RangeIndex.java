@@ -18,6 +18,11 @@ import java.util.function.BiConsumer;
 public final class RangeIndex<V> {
   private final RangeMap<EncodedKey, V> intervals = TreeRangeMap.create();
 
+  /** Like putRange, but merges range with the overlapping ones that have the same value. */
+  public void mergeRange(KeyRange range, V value) {
+    intervals.putCoalescing(Range.closedOpen(range.start(), range.end()), value);
+  }
+
   /** Replaces the value of every key in range. */
   public void putRange(KeyRange range, V value) {
     intervals.put(Range.closedOpen(range.start(), range.end()), value);
@@ -25,6 +30,20 @@ public final class RangeIndex<V> {
 
   public boolean containsKey(EncodedKey key) {
     return intervals.get(key) != null;
+  }
+
+  boolean overlapsRange(KeyRange range) {
+    return !intervals
+        .subRangeMap(Range.closedOpen(range.start(), range.end()))
+        .asMapOfRanges()
+        .isEmpty();
+  }
+
+  /** Returns the disjoint intervals, in order. */
+  public List<KeyRange> listRanges() {
+    return intervals.asMapOfRanges().keySet().stream()
+        .map(interval -> new KeyRange(interval.lowerEndpoint(), interval.upperEndpoint()))
+        .toList();
   }
 
   /** Returns a lazy view of the values in sortedMap whose keys are in a range. */

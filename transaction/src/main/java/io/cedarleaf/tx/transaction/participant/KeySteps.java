@@ -120,10 +120,14 @@ final class KeySteps {
 
   /** Returns the abort for adds that exceed their bounds whichever pending ones commit. */
   Outcome.@Nullable Builder findExceededBound() {
+    // mutation range-pending-bounds: delete `&&
+    // validator.claims.deletions.findDeletions(key.key).isEmpty()`
+
     return access == Access.ADD
             && !deltaSumOverflows
             && !key.mayOverflow(deltaSum)
             && key.mustExceedBounds(deltaSum, bounds)
+            && validator.claims.deletions.findDeletions(key.key).isEmpty()
         ? createBoundExceeded(key.getTotal() + deltaSum)
         : null;
   }
@@ -195,6 +199,9 @@ final class KeySteps {
       StepType type = step.getType();
       if (!type.isWrite()) {
         checks = true;
+        continue;
+      }
+      if (type == StepType.DELETE_RANGE && kind == RecordKind.ABSENT) {
         continue;
       }
       RecordKind stepKind = type.getWrittenKind();
@@ -290,7 +297,7 @@ final class KeySteps {
 
   private static boolean replacesRecord(StepType type) {
     return switch (type) {
-      case PUT, DELETE -> true;
+      case PUT, DELETE, DELETE_RANGE -> true;
       case ADD, APPEND, TRIM, CHECK, CHECK_RANGE, STAGED -> false;
     };
   }

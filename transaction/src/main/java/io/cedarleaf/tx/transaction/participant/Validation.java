@@ -17,6 +17,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.intent.DeletionClaims.Deletion;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.RangeCheck;
@@ -81,6 +82,7 @@ public final class Validation implements Waiter {
   private List<RangeCheck> rangeChecks = List.of();
 
   private @Nullable RangeIndex<RangeCheck> rangeIndex;
+  private @Nullable RangeDeletions rangeDeletions;
 
   /** The snapshot of a condition that another cluster has issued, or 0. */
   private long foreignSnapshot;
@@ -152,6 +154,7 @@ public final class Validation implements Waiter {
     keyCount = 0;
     rangeChecks = List.of();
     rangeIndex = null;
+    rangeDeletions = null;
     foreignSnapshot = 0;
     Map<Integer, ByteString> digestsByIndex = findStagedDigests();
     if (!digestsByIndex.isEmpty()) {
@@ -292,6 +295,7 @@ public final class Validation implements Waiter {
       switch (step.getType()) {
         case PUT, DELETE, ADD, APPEND, TRIM, CHECK ->
             loadKey(validator.keys.getKey(step.getKey())).addStep(step);
+        case DELETE_RANGE -> addRangeDeletion(step);
         case CHECK_RANGE -> {
           checks = checks == null ? new ArrayList<>() : checks;
           checks.add(new RangeCheck(step.decodeRange(), step.getConditionSnapshot()));
@@ -308,6 +312,20 @@ public final class Validation implements Waiter {
     if (pendingLoadCount == 0) {
       resume();
     }
+  }
+
+  private void addRangeDeletion(StepReader step) {
+    if (rangeDeletions == null) {
+      rangeDeletions = new RangeDeletions(validator);
+      // The deletion also precedes the steps on keys that only later steps name.
+      var other = new StepReader().wrap(request.steps, request.stepsOffset, request.stepsLength);
+      while (other.next()) {
+        if (other.getType().hasItem()) {
+          loadKey(validator.keys.getKey(other.getKey()));
+        }
+      }
+    }
+    rangeDeletions.addStep(step, keys.subList(0, keyCount));
   }
 
   /** Returns the steps on key so far. */
@@ -337,6 +355,7 @@ public final class Validation implements Waiter {
   }
 
   private void loadRange(RangeCheck check) {
+    check.needsSearch = false;
     pendingLoadCount++;
     leadership.store.findWriteSince(
         check.range,
@@ -365,7 +384,11 @@ public final class Validation implements Waiter {
     if (refuseAlteredSteps()) {
       return;
     }
-    if (failOnConflicts(false) || failOnExceededBound()) {
+    for (int index = 0; index < keyCount; index++) {
+      // mutation range-expansion-before-validation: delete statement
+      validator.expander.expandKey(keys.get(index).key);
+    }
+    if (refuseRangeDeletions() || failOnConflicts(false) || failOnExceededBound()) {
       return;
     }
     findBlockers();
@@ -375,7 +398,10 @@ public final class Validation implements Waiter {
       return;
     }
     // mutation transaction-condition-horizon: delete `|| failOnExpiredSnapshot()`
-    if (failOnConflicts(true) || failOnExpiredSnapshot() || waitForTrimPositions()) {
+    if (repeatRangeSearches()
+        || failOnConflicts(true)
+        || failOnExpiredSnapshot()
+        || waitForTrimPositions()) {
       return;
     }
     EffectWriter effects = validator.scratch.effects;
@@ -393,8 +419,32 @@ public final class Validation implements Waiter {
       // mutation transaction-range-intent: replace statement with `continue;`
       effects.writeRange(EffectType.CHECK_RANGE, rangeChecks.get(index).range);
     }
+    if (rangeDeletions != null) {
+      rangeDeletions.addEffects(effects);
+    }
     finishValidation();
     takeListener().onPassed(effects.takeEffects());
+  }
+
+  private boolean refuseRangeDeletions() {
+    Response refusal =
+        (rangeDeletions == null || claim != null) ? null : rangeDeletions.findRefusal();
+    if (refusal != null) {
+      finishValidation();
+      takeListener().onRefused(refusal);
+    }
+    return refusal != null;
+  }
+
+  /** Returns whether a range deletion has outdated a search. Younger writers wait meanwhile. */
+  private boolean repeatRangeSearches() {
+    for (int index = 0; index < rangeChecks.size(); index++) {
+      if (rangeChecks.get(index).needsSearch) {
+        ensureClaim();
+        loadRange(rangeChecks.get(index));
+      }
+    }
+    return pendingLoadCount > 0;
   }
 
   /** Collects the incompatible intents, and the incompatible claims of older transactions. */
@@ -403,6 +453,8 @@ public final class Validation implements Waiter {
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);
       addIncompatibleUses(steps.key, steps.getRequiredAccess(), steps.hasCondition());
+      // mutation range-claim-blocks-key: delete statement
+      addDeletionBlockers(validator.claims.deletions.findDeletions(steps.key.key));
     }
     if (validator.claims.hasRangeUses()) {
       var writtenKeys = new TreeSet<EncodedKey>();
@@ -414,15 +466,33 @@ public final class Validation implements Waiter {
       validator.claims.findRangeClaims(writtenKeys, this::addBlocker);
     }
     if (rangeIndex != null) {
-      for (KeyState key : validator.keys.findClaimedKeys(rangeIndex)) {
-        addIncompatibleUses(key, Access.CHECK, /* hasCondition= */ true);
-        // The validation will wait for that intent alone, and a range may have thousands.
-        if (!blockers.isEmpty()
-            && blockers.getLast() instanceof Intent intent
-            && intent.hasExceededMaxAge(leadership.context)) {
-          return;
-        }
+      findRangeBlockers(rangeIndex, Access.CHECK);
+    }
+    if (rangeDeletions != null) {
+      // mutation range-waits-for-checks: delete statement
+      validator.claims.findRangeClaims(rangeDeletions.getRanges()).forEach(this::addBlocker);
+      // mutation range-waits-for-keys: delete statement
+      findRangeBlockers(rangeDeletions.getRanges(), Access.EXCLUSIVE);
+    }
+  }
+
+  private void findRangeBlockers(RangeIndex<?> ranges, Access access) {
+    // mutation range-claim-blocks-range: delete statement
+    addDeletionBlockers(validator.claims.deletions.findDeletions(ranges));
+    for (KeyState key : validator.keys.findClaimedKeys(ranges)) {
+      addIncompatibleUses(key, access, /* hasCondition= */ access == Access.CHECK);
+      // The validation will wait for that intent alone, and a range may have thousands.
+      if (!blockers.isEmpty()
+          && blockers.getLast() instanceof Intent intent
+          && intent.hasExceededMaxAge(leadership.context)) {
+        return;
       }
+    }
+  }
+
+  private void addDeletionBlockers(List<Deletion> deletions) {
+    for (int index = 0; index < deletions.size(); index++) {
+      addBlocker(deletions.get(index).claim());
     }
   }
 
@@ -505,6 +575,9 @@ public final class Validation implements Waiter {
         }
       }
       rangeChecks.forEach(check -> validator.claims.addRangeUse(created, check.range));
+      if (rangeDeletions != null) {
+        rangeDeletions.addToClaim(created);
+      }
       claim = created;
     }
   }
@@ -529,6 +602,12 @@ public final class Validation implements Waiter {
     for (KeyUse use : key.getUses()) {
       if (use.access != Access.CHECK
           && use.claim instanceof Intent intent
+          && validator.settler.settleForConflict(intent, startSequence)) {
+        awaited = intent;
+      }
+    }
+    for (Deletion deletion : validator.claims.deletions.findDeletions(key.key)) {
+      if (deletion.claim() instanceof Intent intent
           && validator.settler.settleForConflict(intent, startSequence)) {
         awaited = intent;
       }
@@ -563,6 +642,7 @@ public final class Validation implements Waiter {
               loadKey(validator.keys.getKey(EncodedKey.encodeKey(found.getKey()))).key;
         }
         KeyState key = check.conflictKey;
+        validator.expander.expandKey(key);
         conflicts.add(
             Messages.createConflict(
                 key.key.decodeKey(), found.getExpectedVersion(), key.kind, key.version));

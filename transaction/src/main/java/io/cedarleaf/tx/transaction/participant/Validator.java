@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.participant;
 
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.KeyCache;
+import io.cedarleaf.tx.transaction.intent.RangeExpander;
 import io.cedarleaf.tx.transaction.intent.Settler;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ public final class Validator {
   public final KeyCache keys;
   public final ClaimTable claims;
   public final Settler settler;
+  public final RangeExpander expander;
   public final RerunQueue reruns;
   public final ValidationScratch scratch;
 
@@ -23,6 +25,7 @@ public final class Validator {
     this.leadership = leadership;
     this.keys = new KeyCache(leadership, scratch.keyStates);
     this.claims = new ClaimTable(leadership, keys);
+    this.expander = new RangeExpander(leadership, keys);
     this.settler = new Settler(leadership, claims);
     this.reruns = new RerunQueue(leadership, keys, claims);
   }

@@ -128,6 +128,7 @@ final class KeyRead extends SnapshotRead {
       if (state != null) {
         waitIfBlocked(state);
       }
+      waitForDeletions(reader.validator.claims.deletions.findDeletions(keys.getKey()));
     }
   }
 
@@ -212,10 +213,18 @@ final class KeyRead extends SnapshotRead {
     KeyState state = reader.validator.keys.findKey(key);
     Total total =
         state == null || state.counter == null ? null : state.counter.getTotalAt(getSnapshot());
-    if (total != null) {
-      result.writeCounter(key, total.timestamp(), total.amount());
+    // mutation range-mask-counter: replace condition with `total == null`
+    if (total == null
+        || leadership
+                .state
+                .pendingRanges
+                .getRanges()
+                .findMaskTimestamp(key, total.timestamp(), getSnapshot())
+            != 0) {
+      return false;
     }
-    return total != null;
+    result.writeCounter(key, total.timestamp(), total.amount());
+    return true;
   }
 
   /** Returns false, and writes nothing, unless the store's index holds the whole record. */

@@ -63,6 +63,8 @@ final class RangeRead extends SnapshotRead {
 
   @Override
   void findBlockers() {
+    waitForDeletions(
+        reader.validator.claims.deletions.findDeletions(KeyRange.of(ItemRange.of(scan))));
     KeyRange range = KeyRange.of(ItemRange.of(scan));
     var ranges = new RangeIndex<ScanRequest>();
     ranges.putRange(range, scan);

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.transaction.intent.DeletionClaims.Deletion;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -15,6 +16,7 @@ import io.cedarleaf.tx.transaction.runtime.ResultPacer;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.timestamp.TimestampWaiter;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -156,6 +158,13 @@ abstract class SnapshotRead implements TimestampWaiter {
     if (ReadQueue.mayBeBlocked(key, snapshot)) {
       blockerCount++;
       reader.enqueueRead(this, key);
+    }
+  }
+
+  final void waitForDeletions(List<Deletion> deletions) {
+    for (int index = 0; index < deletions.size(); index++) {
+      // mutation range-claim-blocks-read: delete statement
+      waitIfBlocked(deletions.get(index).firstKey());
     }
   }
 

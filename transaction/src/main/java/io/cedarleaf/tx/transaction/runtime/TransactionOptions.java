@@ -12,14 +12,33 @@ import java.time.Duration;
  * @param foldDeltaCount adds to a counter between folds
  * @param maxDirectTimestampNodeCount the largest cluster in which every node asks the oracle for
  *     timestamps itself; in a larger one most nodes ask a relay
+ * @param batchKeyCount the most keys that one step of a background deletion handles
  */
 public record TransactionOptions(
     Duration snapshotLifetime,
     int maxRequestCount,
     long maxRequestBytes,
     int foldDeltaCount,
-    int maxDirectTimestampNodeCount) {
+    int maxDirectTimestampNodeCount,
+    int batchKeyCount) {
+  private static final int DEFAULT_BATCH_KEY_COUNT = 1_000;
+
   public static final TransactionOptions DEFAULT =
       new TransactionOptions(
           Timestamps.addMargin(Duration.ofSeconds(60)), 65_536, 256 << 20, 128, 12);
+
+  public TransactionOptions(
+      Duration snapshotLifetime,
+      int maxRequestCount,
+      long maxRequestBytes,
+      int foldDeltaCount,
+      int maxDirectTimestampNodeCount) {
+    this(
+        snapshotLifetime,
+        maxRequestCount,
+        maxRequestBytes,
+        foldDeltaCount,
+        maxDirectTimestampNodeCount,
+        DEFAULT_BATCH_KEY_COUNT);
+  }
 }

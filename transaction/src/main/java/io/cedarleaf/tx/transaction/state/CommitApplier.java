@@ -7,13 +7,16 @@ import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.transaction.proto.RangeExpansion;
 
 /** Turns the effects of committed transactions into rows, on their home and on participants. */
 final class CommitApplier {
   private final ShardStore store;
+  private final PendingRangeTable pendingRanges;
 
-  CommitApplier(ShardStore store) {
+  CommitApplier(ShardStore store, PendingRangeTable pendingRanges) {
     this.store = store;
+    this.pendingRanges = pendingRanges;
   }
 
   /** Reads effects to their end. logPosition is that of the list's first byte, or 0. */
@@ -26,6 +29,7 @@ final class CommitApplier {
             store.putValue(
                 key, timestamp, effects.wrapValue(logPosition), effects.getPreviousKind(), operand);
         case TOMBSTONE -> applyDeletion(key, timestamp, effects.getPreviousKind());
+        case DELETE_RANGE -> pendingRanges.addRange(effects.decodeRange(), timestamp);
         case TRIM -> applyTrim(effects, timestamp, idHigh, idLow);
         case DELTA -> store.putDelta(key, timestamp, idHigh, idLow, operand);
         case LOG_ENTRY ->
@@ -36,6 +40,17 @@ final class CommitApplier {
         // A null label makes the compiler require a case for every constant.
         case null -> throw new VerifyException("an effect has no type");
       }
+    }
+  }
+
+  /** Writes rows of a range deletion that has committed earlier. No read changes by that. */
+  void applyExpansion(RangeExpansion expansion) {
+    for (RangeExpansion.MaskedKey key : expansion.getKeysList()) {
+      applyDeletion(EncodedKey.parseBytes(key.getKey()), expansion.getTimestamp(), key.getKind());
+    }
+    if (!expansion.getFinishedRangeStart().isEmpty()) {
+      pendingRanges.removeRange(
+          EncodedKey.parseBytes(expansion.getFinishedRangeStart()), expansion.getTimestamp());
     }
   }
 

@@ -76,7 +76,7 @@ public final class EffectList {
     for (nextOffset = startOffset; !hasDeletion && next(); ) {
       hasDeletion =
           switch (getType()) {
-            case TOMBSTONE, TRIM -> true;
+            case TOMBSTONE, TRIM, DELETE_RANGE -> true;
             case VALUE, DELTA, LOG_ENTRY, CHECK, CHECK_RANGE, NULL_VAL -> false;
           };
     }

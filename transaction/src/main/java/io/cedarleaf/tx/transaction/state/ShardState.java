@@ -40,6 +40,7 @@ public final class ShardState {
   public final StagingTable openRecords = new StagingTable(3);
   public final UnresolvedCommits unresolvedCommits = new UnresolvedCommits();
   public final MaintenanceTable maintenance;
+  public final PendingRangeTable pendingRanges;
   public final AbortDetailTable abortDetails;
   final StagedStepBuffer stagedSteps;
   final ShardStore store;
@@ -63,7 +64,8 @@ public final class ShardState {
     this.store = store;
     this.pool = pool;
     this.applier = applier;
-    this.commitApplier = new CommitApplier(store);
+    this.pendingRanges = new PendingRangeTable(store);
+    this.commitApplier = new CommitApplier(store, pendingRanges);
     this.validatedIntents = new IntentTable(store, pool, commitApplier);
     this.maintenance = new MaintenanceTable(store);
     this.abortDetails = new AbortDetailTable(store, maintenance);
@@ -189,6 +191,7 @@ public final class ShardState {
         // mutation condition-restore: replace `restoreHorizon` with `0`
         tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
       }
+      case EXPAND_RANGE -> commitApplier.applyExpansion(command.getExpandRange());
       case ADOPT_LOSS -> applyLoss(command.getAdoptLoss());
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
@@ -312,6 +315,8 @@ public final class ShardState {
     stagedSteps.writeCheckpoint(isLeader);
     maintenance.writeCheckpoint();
     abortDetails.writeCheckpoint();
+    // mutation range-checkpoint: delete statement
+    pendingRanges.writeCheckpoint();
     writeTimestamp(HORIZON_KEY, horizon);
     // mutation condition-checkpoint: replace `tombstoneHorizon` with `horizon`
     writeTimestamp(TOMBSTONE_HORIZON_KEY, tombstoneHorizon);
@@ -334,6 +339,7 @@ public final class ShardState {
     stagedSteps.clear();
     maintenance.restore(rows);
     abortDetails.restore(rows);
+    pendingRanges.restore(rows);
     horizon = findTimestamp(rows, HORIZON_KEY, 0);
     // A store of format 3 has no such row, and has removed tombstones up to its horizon.
     // mutation condition-previous-checkpoint: replace `horizon` with `0`

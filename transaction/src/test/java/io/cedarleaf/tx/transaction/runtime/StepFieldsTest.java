@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
@@ -115,6 +116,7 @@ final class StepFieldsTest {
       case ADD -> Steps.add(key, 5);
       case APPEND -> Steps.append(key, value);
       case TRIM -> Steps.trimToNewest(key, 5);
+      case DELETE_RANGE -> Steps.deleteRange(ItemRange.ofPrefix("partition", ""));
       case CHECK -> Steps.check(key, Versions.ANY);
       case CHECK_RANGE -> Steps.checkRange("partition", "", 5);
       case STAGED -> Steps.staged(ByteString.copyFrom(new byte[Limits.DIGEST_BYTES]));

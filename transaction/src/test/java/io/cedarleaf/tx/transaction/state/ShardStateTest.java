@@ -11,9 +11,11 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.storage.shard.PendingRanges;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
@@ -99,7 +101,7 @@ class ShardStateTest {
                   getClass().getClassLoader(),
                   new Class<?>[] {ShardStore.class},
                   (_, method, arguments) -> {
-                    if (!method.getName().equals("setNewestCommitTimestamp")) {
+                    if (!method.getName().startsWith("set")) {
                       recordCall(method.getName(), arguments);
                     }
                     return null;
@@ -121,6 +123,21 @@ class ShardStateTest {
     state.applyEntry(1, memory, 0, bytes.capacity(), 0, () -> Proposer.NONE);
 
     assertThat(ReachableBytes.measureGraph(state, List.of(ShardStore.class))).isLessThan(64 << 10);
+  }
+
+  @Test
+  @DetectsMutation(name = "range-checkpoint", rule = "A checkpoint has the pending ranges.")
+  void checkpointHasPendingRanges() {
+    state.pendingRanges.addRange(KeyRange.ofPrefix(ENCODED_KEY), TIMESTAMP);
+    PendingRanges expected = state.pendingRanges.getRanges();
+    state.writeCheckpoint(/* isLeader= */ false);
+    state.restore(List.copyOf(stateRows.values()));
+    assertThat(state.pendingRanges.getRanges()).isEqualTo(expected);
+
+    state.pendingRanges.removeRange(ENCODED_KEY, TIMESTAMP);
+    state.writeCheckpoint(/* isLeader= */ false);
+    state.restore(List.copyOf(stateRows.values()));
+    assertThat(state.pendingRanges.size()).isZero();
   }
 
   @Test

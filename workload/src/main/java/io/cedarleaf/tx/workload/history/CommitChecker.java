@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.workload.history;
 
 import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -27,14 +28,15 @@ final class CommitChecker {
       if (!KeyState.isWrite(step)) {
         continue;
       }
-      KeyTimeline timeline = model.getOrCreateTimeline(step.getKey());
-      KeyState state = timeline.getLatestState();
-      AbortReason failure = state.findFailure(transaction, steps, index);
-      if (failure != AbortReason.ABORT_REASON_UNSPECIFIED && timeline.isCertainAt(timestamp)) {
-        findings.reportViolation(
-            Anomaly.INVALID_WRITE, "expected " + failure + " for", step, transaction, state);
+      for (KeyTimeline timeline : model.getWrittenTimelines(step)) {
+        KeyState state = timeline.getLatestState();
+        AbortReason failure = state.findFailure(transaction, steps, index);
+        if (failure != AbortReason.ABORT_REASON_UNSPECIFIED && timeline.isCertainAt(timestamp)) {
+          findings.reportViolation(
+              Anomaly.INVALID_WRITE, "expected " + failure + " for", step, transaction, state);
+        }
+        timeline.appendState(state.applyStep(transaction, index, step));
       }
-      timeline.appendState(state.applyStep(transaction, index, step));
     }
   }
 
@@ -50,7 +52,7 @@ final class CommitChecker {
           earlier);
     }
     for (Step step : body.getSteps()) {
-      if (step.getOperation() == Operation.CHECK_RANGE) {
+      if (StepType.of(step).hasRange()) {
         model
             .getRange(ItemRange.of(step))
             .forEach(entry -> checkStep(transaction, step, entry.getValue()));

@@ -133,7 +133,7 @@ public final class HistoryChecker {
       bodies.stream()
           .flatMap(body -> body.getSteps().stream())
           .filter(KeyState::isWrite)
-          .forEach(step -> model.getOrCreateTimeline(step.getKey()).markUncertainAbove(bound));
+          .forEach(step -> model.markUncertainAbove(step, bound));
     }
   }
 

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.workload.history;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -99,11 +100,17 @@ record KeyState(
   }
 
   static boolean writesKey(Step step, Key key) {
-    return isWrite(step) && step.getKey().equals(key);
+    return isWrite(step)
+        && (StepType.of(step).hasRange()
+            ? ItemRange.of(step).containsKey(key)
+            : step.getKey().equals(key));
   }
 
-  /** Returns this state for a trim that removes nothing. */
+  /** Returns this state for a trim or a range deletion that removes nothing. */
   KeyState applyStep(TransactionTrace transaction, int index, Step step) {
+    if (StepType.of(step) == StepType.DELETE_RANGE && kind == RecordKind.ABSENT) {
+      return this;
+    }
     LogExtent nextLog = null;
     if (StepType.of(step) == StepType.APPEND) {
       nextLog =
@@ -204,7 +211,7 @@ record KeyState(
   private static RecordKind getResultKind(Step write) {
     return switch (StepType.of(write)) {
       case PUT -> RecordKind.VALUE;
-      case DELETE -> RecordKind.ABSENT;
+      case DELETE, DELETE_RANGE -> RecordKind.ABSENT;
       case ADD -> RecordKind.COUNTER;
       case APPEND, TRIM -> RecordKind.LOG;
       case CHECK, CHECK_RANGE, STAGED ->

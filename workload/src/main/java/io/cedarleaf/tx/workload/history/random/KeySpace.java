@@ -41,13 +41,14 @@ final class KeySpace {
   }
 
   ItemRange drawRange(RandomGenerator random) {
+    return drawRange(drawPartition(random), random);
+  }
+
+  ItemRange drawRange(String partition, RandomGenerator random) {
     int startIndex = random.nextInt(3) == 0 ? random.nextInt(ITEMS.size()) : 0;
     String end = random.nextInt(3) == 0 ? ITEMS.get(random.nextInt(startIndex, ITEMS.size())) : "";
     return new ItemRange(
-        drawPartition(random),
-        PREFIXES.get(random.nextInt(PREFIXES.size())),
-        ITEMS.get(startIndex),
-        end);
+        partition, PREFIXES.get(random.nextInt(PREFIXES.size())), ITEMS.get(startIndex), end);
   }
 
   /** Returns a counter that stays near the bounds of its adds. */

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.workload.history.random;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -73,6 +74,11 @@ final class StepGenerator {
           steps.add(drawWrite(key, kind, record));
         }
       } while (drawPercent(20));
+    }
+    while (drawPercent(10)) {
+      ItemRange range =
+          keySpace.drawRange(keys.get(random.nextInt(keys.size())).getPartition(), random);
+      steps.add(random.nextInt(steps.size() + 1), Steps.deleteRange(range));
     }
     long snapshot = keySpace.drawTimestamp(random, 2);
     if (drawPercent(12) && snapshot != 0) {

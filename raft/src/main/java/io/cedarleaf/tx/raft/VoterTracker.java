@@ -94,9 +94,13 @@ final class VoterTracker {
     state = new Superseded(isLost());
   }
 
-  /** Records an operator's declaration, which only a recovery's plan uses. */
+  /**
+   * Records an operator's declaration, which only a recovery's plan uses. It ends with the next
+   * admission, so an admitted process, which would keep it for ever, ignores it.
+   */
   void trustDisk() {
-    diskTrusted = !isLost();
+    // mutation recovery-admitted-trust: delete `&& isRecovering()`
+    diskTrusted = !isLost() && isRecovering();
   }
 
   /** An admission ends with its generation, since its index belongs to that generation's log. */

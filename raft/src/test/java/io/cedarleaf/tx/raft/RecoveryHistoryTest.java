@@ -57,6 +57,26 @@ final class RecoveryHistoryTest {
       rule = "A recovery does not count a process that the newest log has retired.")
   void countsNoReplacedProcessBesideATrustedDisk(boolean holdsAdmission) {
     cluster.awaitConvergence(cluster.commitValue());
+    assertReplacedProcessIsNotCounted(holdsAdmission);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "recovery-admitted-trust",
+      rule = "An admitted process keeps no trust from an earlier command.")
+  void countsNoReplacedProcessByARefusedCommand() {
+    cluster.awaitConvergence(cluster.commitValue());
+    cluster.partitionedNodes = Set.of(nodeB);
+    cluster.runTicks(100);
+    assertThat(nodeB.runRecovery(TRUST_ALL_DISKS).getOutcome())
+        .isEqualTo(Outcome.NEEDS_ACCEPTED_LOSS);
+    cluster.healNetwork();
+    cluster.awaitConvergence(cluster.commitValue());
+
+    assertReplacedProcessIsNotCounted(/* holdsAdmission= */ false);
+  }
+
+  private void assertReplacedProcessIsNotCounted(boolean holdsAdmission) {
     cluster.partitionedNodes = Set.of(nodeB);
     TestNode successor = cluster.startTwin(nodeB, nodeB.disk.createLost());
     cluster.blockedMessages =

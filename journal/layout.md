@@ -80,3 +80,6 @@ The rehearsals found three errors that the compiler could not:
 - Two sentences got the wrong meaning of "tick", one in each direction. Only reading every changed comment found them.
 
 In a rehearsal, 30 simulation seeds gave the same trace digest and event counts before and after the script, and all 624 mutants compiled.
+
+**A trap of the package move.** Its script finds the declarations to make public by compiling. Run without generated sources, it missed some, and
+a commit that was carried across the move thus made a field package-private again, which broke the build.

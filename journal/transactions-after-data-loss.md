@@ -32,7 +32,20 @@ Three gaps appeared while writing the argument down. A commit fetches its tick i
 validations, so it can hold a lost leader's reply when it learns of the loss; it repeats the attempt. A home
 can also hold a tick from before the loss, and validate with the new leader without knowing; that
 leader refuses. And an abort needs no tick, so a lost home's abort could drop the intent of the same
-ID's later commit; the message now names its term.
+ID's later commit. The first version had a rule for each; the next section replaces the last two.
+
+## The tick was not enough
+
+`LostMajoritySimulationTest` reported lost commits in 19 of 20 seeds with five nodes, and in none with seven. Five simulated nodes have three replicas of the oracle,
+and the lost nodes had two of those. I took this for the limit below, and made the test avoid those nodes. That hid a real error.
+
+With their own oracle, the lost nodes have ticks. Once the network returns, and until the map reaches them, a lost home also validates intents on the shards that the
+survivors never lost. It commits, those shards apply their part, and the home's part is discarded. So a transaction that began *after* the recovery is half applied, in view of all clients.
+The test now sends such transactions, withholds the map for some seconds, and demands that each applies whole or not at all. It failed in all 8 five-node seeds of 24.
+
+Every transaction message now carries its sender's loss version, and a loop with another one drops it. Until the map arrives, the lost nodes are thus as isolated as before.
+That replaced the refusal of validations and the term in an abort, and passed the same 24 seeds. It costs 8 bytes and one comparison per message, which I did not measure.
+A field per frame would be smaller, but a relay mixes the records of several senders in one frame.
 
 ## The oracle and the map
 
@@ -59,8 +72,4 @@ participants once they confirm it.
 ## What remains
 
 Lost nodes with a majority of the oracle and of a shard, and no contact to the rest, are a cluster
-whose other nodes are down. They cannot tell the difference, and serve. The command warns of that.
-
-`LostMajoritySimulationTest` showed this by accident. I had assumed that five simulated nodes have five
-replicas of the oracle, and sent requests to the lost nodes right after the partition ended. They had two of three,
-and the checker reported lost commits in 19 of 20 seeds. It reported none in the 20 seeds with seven nodes, where the survivors had the oracle.
+whose other nodes are down. They cannot tell the difference, and serve until the map reaches them. The command warns of that.

@@ -9,7 +9,6 @@ import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.raft.proto.ControlMessage;
-import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
@@ -457,20 +456,6 @@ public final class RaftReplica {
    */
   public boolean isSuspended() {
     return state.isSuspended();
-  }
-
-  /**
-   * Returns whether the leader, whose membership has lastLoss, may lack commits of this replica.
-   */
-  public boolean mayHoldDiscardedCommits(DataLoss lastLoss) {
-    LogPosition keptEnd = lastLoss.getLogEnd();
-    long lastTerm = log.getTermAt(getLastIndex());
-    // Of a loss in an earlier generation than that of keptEnd, no position is known.
-    return getStoreState() instanceof StoreState.Diverged
-        || (getLastIndex() > 0
-            && Generations.isEarlier(lastTerm, lastLoss.getTerm())
-            && (log.compareWith(keptEnd) > 0
-                || Generations.isEarlier(lastTerm, keptEnd.getTerm())));
   }
 
   /** Forgets the entries up to index, which a durable checkpoint must cover. */

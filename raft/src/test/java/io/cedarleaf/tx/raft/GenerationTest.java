@@ -60,6 +60,7 @@ final class GenerationTest {
     }
     cluster.blockedMessages = isCut.or(isReport);
     cluster.runTicks(120);
+    assertThat(cluster.getLeader()).isSameAs(listedLeader);
     if (isInSnapshot) {
       receiver.finishInstall();
     }

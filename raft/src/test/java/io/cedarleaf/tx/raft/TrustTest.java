@@ -71,6 +71,7 @@ final class TrustTest {
         Membership.newBuilder().addAllVoterIds(List.of(0, 1)).addDemotedIds(3).build();
     cluster.getNode(0).runTurn(raft -> raft.proposeMembership(reduced));
     cluster.runUntil(() -> cluster.getNode(0).replica.getMembership().getVoterIdsCount() == 2);
+    assertThat(cluster.getNode(0).replica.getMembership().getLearnerIdsList()).containsExactly(2);
     stopNodes(1, 2);
     cluster.healNetwork();
     startAndTrustNodes(2, 3);

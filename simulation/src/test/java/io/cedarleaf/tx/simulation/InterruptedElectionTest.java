@@ -35,6 +35,7 @@ class InterruptedElectionTest extends ScriptedTest {
     entriesToOthers.stop();
     cluster.runFor(SECOND.multipliedBy(3));
 
+    assertThat(cluster.getNode(0).getReplicaStatuses().getFirst().getRecovering()).isTrue();
     cluster.getNode(0).trustDisk();
     cluster.getNode(winnerId).trustDisk();
     cluster.runFor(SECOND.multipliedBy(5));

@@ -42,6 +42,7 @@ import io.cedarleaf.tx.server.loop.replica.IntentMemory;
 import io.cedarleaf.tx.server.loop.replica.RaftComponent;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.loop.replica.ReplicaScheduler;
+import io.cedarleaf.tx.server.loop.snapshot.ReplicaExporter;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotSender;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
@@ -148,7 +149,8 @@ public final class NodeLoop implements AutoCloseable {
             leader ->
                 transactions.updateLeader(leader.getShard(), leader.getNodeId(), leader.getTerm()));
     snapshotSender = new SnapshotSender(context, frameBatcher);
-    snapshotReceiver = new SnapshotReceiver(context, disk, frameBatcher, replicasByGroup);
+    var exporter = new ReplicaExporter(context, disk);
+    snapshotReceiver = new SnapshotReceiver(context, disk, frameBatcher, exporter, replicasByGroup);
     var compactor = new LogCompactor(context, disk, replicasByGroup.values());
     var comparator = new ReplicaComparator(context, frameBatcher, replicasByGroup);
     scrubber = new ScrubComponent(context, environment, disk);
@@ -168,7 +170,8 @@ public final class NodeLoop implements AutoCloseable {
     var moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
     intentMemory = new IntentMemory(options.raft());
     replicaSet =
-        new ReplicaSet(context, disk, snapshotReceiver, new ReplicaHost(), replicasByGroup);
+        new ReplicaSet(
+            context, disk, snapshotReceiver, exporter, new ReplicaHost(), replicasByGroup);
     recoveries = new RecoveryHandler(context, replicaSet, replicasByGroup);
     membership = new MembershipComponent(context, environment, disk, health, mapAgent);
     components =
@@ -191,6 +194,7 @@ public final class NodeLoop implements AutoCloseable {
             balancer,
             snapshotSender,
             snapshotReceiver,
+            exporter,
             replicaSet,
             recoveries,
             moves,

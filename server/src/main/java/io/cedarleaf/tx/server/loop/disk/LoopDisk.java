@@ -35,6 +35,7 @@ public final class LoopDisk implements AutoCloseable {
   private final WriteAheadLog log;
   private final LoopStore store;
   private final ReplicaMarks marks;
+  private final ExportFiles exportFiles;
   private final InstallSpace installSpace;
   private final LogLimits logLimits;
   private final CatchUpPacer catchUpPacer;
@@ -69,6 +70,7 @@ public final class LoopDisk implements AutoCloseable {
     this.context = context;
     this.idleProbe = idleProbe;
     marks = new ReplicaMarks(context, markDirectory, directory);
+    exportFiles = new ExportFiles(context, directory);
     catchUpPacer = new CatchUpPacer(context);
     logLimits =
         new LogLimits(
@@ -101,6 +103,10 @@ public final class LoopDisk implements AutoCloseable {
 
   public ReplicaMarks getMarks() {
     return marks;
+  }
+
+  public ExportFiles getExportFiles() {
+    return exportFiles;
   }
 
   public DiskSpaceMonitor getSpaceMonitor() {
@@ -236,6 +242,7 @@ public final class LoopDisk implements AutoCloseable {
   @Override
   public void close() throws IOException {
     marks.close();
+    exportFiles.close();
     try (log) {
       store.close();
     }

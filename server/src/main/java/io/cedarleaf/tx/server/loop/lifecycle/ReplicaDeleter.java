@@ -6,7 +6,6 @@ import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks.Kind;
-import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
 import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
 import java.util.Collections;
 import java.util.List;
@@ -15,12 +14,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /** Deletes the rows, the log and the marks of the replicas that one loop no longer holds. */
 final class ReplicaDeleter {
   private final LoopContext context;
   private final LoopDisk disk;
-  private final SnapshotReceiver snapshotReceiver;
+  private final IntPredicate isStoreInUse;
   private final IntConsumer deletionListener;
   private final Set<Integer> deletingGroups = new TreeSet<>();
 
@@ -31,13 +31,10 @@ final class ReplicaDeleter {
 
   /** deletionListener gets each group once its deletion is durable. */
   ReplicaDeleter(
-      LoopContext context,
-      LoopDisk disk,
-      SnapshotReceiver snapshotReceiver,
-      IntConsumer deletionListener) {
+      LoopContext context, LoopDisk disk, IntPredicate isStoreInUse, IntConsumer deletionListener) {
     this.context = context;
     this.disk = disk;
-    this.snapshotReceiver = snapshotReceiver;
+    this.isStoreInUse = isStoreInUse;
     this.deletionListener = deletionListener;
   }
 
@@ -58,7 +55,7 @@ final class ReplicaDeleter {
       return;
     }
     List<Integer> groups =
-        obsoleteStores.keySet().stream().filter(g -> !snapshotReceiver.isInstalling(g)).toList();
+        obsoleteStores.keySet().stream().filter(g -> !isStoreInUse.test(g)).toList();
     if (groups.isEmpty()) {
       return;
     }

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.loop.lifecycle.ReplicaLoader.LoadedReplica;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.server.loop.snapshot.ReplicaExporter;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
 import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
@@ -45,7 +46,7 @@ public final class ReplicaSet implements LoopComponent {
 
   private final LoopContext context;
   private final LoopDisk disk;
-  private final SnapshotReceiver snapshotReceiver;
+  private final ReplicaExporter exporter;
   private final Host host;
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final ReplicaLoader loader;
@@ -60,15 +61,21 @@ public final class ReplicaSet implements LoopComponent {
       LoopContext context,
       LoopDisk disk,
       SnapshotReceiver snapshotReceiver,
+      ReplicaExporter exporter,
       Host host,
       Map<Integer, ReplicaDriver> replicasByGroup) {
     this.context = context;
     this.disk = disk;
-    this.snapshotReceiver = snapshotReceiver;
+    this.exporter = exporter;
     this.host = host;
     this.replicasByGroup = replicasByGroup;
     loader = new ReplicaLoader(context, disk, this::startReplica);
-    deleter = new ReplicaDeleter(context, disk, snapshotReceiver, this::followPlacement);
+    deleter =
+        new ReplicaDeleter(
+            context,
+            disk,
+            group -> snapshotReceiver.isInstalling(group) || exporter.isPending(group),
+            this::followPlacement);
     followedMap = context.getMap();
   }
 
@@ -181,6 +188,8 @@ public final class ReplicaSet implements LoopComponent {
       replica.getRaft().reportPlacement(placement);
       replica.markRaftChanged();
     } else {
+      // mutation recovery-export-before-deletion: delete statement
+      exporter.requestExport(replica, Sharding.getLossTerm(context.getMap(), group));
       closeReplica(replica);
       deleter.deleteLater(group, replica.getStore());
     }

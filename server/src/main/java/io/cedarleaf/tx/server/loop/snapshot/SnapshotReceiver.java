@@ -32,6 +32,7 @@ public final class SnapshotReceiver implements LoopComponent {
   private final LoopContext context;
   private final LoopDisk disk;
   private final FrameBatcher frameBatcher;
+  private final ReplicaExporter exporter;
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final Map<Integer, Install> installsByGroup = new TreeMap<>();
   private final Map<Integer, Result> lastResultsByGroup = new HashMap<>();
@@ -40,10 +41,12 @@ public final class SnapshotReceiver implements LoopComponent {
       LoopContext context,
       LoopDisk disk,
       FrameBatcher frameBatcher,
+      ReplicaExporter exporter,
       Map<Integer, ReplicaDriver> replicasByGroup) {
     this.context = context;
     this.disk = disk;
     this.frameBatcher = frameBatcher;
+    this.exporter = exporter;
     this.replicasByGroup = replicasByGroup;
   }
 
@@ -61,6 +64,8 @@ public final class SnapshotReceiver implements LoopComponent {
       install.receive(message);
     } else if (result != null && result.transferId() == transferId) {
       sendStatus(group, sourceId, transferId, 0, result.status());
+    } else if (install == null && message.hasOffer() && awaitsExport(replica, message.getOffer())) {
+      sendStatus(group, sourceId, transferId, 0, SnapshotStatus.REFUSED);
     } else if (install == null
         && message.hasOffer()
         && needsVerification(replica, message.getOffer())) {
@@ -105,6 +110,12 @@ public final class SnapshotReceiver implements LoopComponent {
     if (!installsByGroup.isEmpty()) {
       List.copyOf(installsByGroup.values()).forEach(Install::resumeInstall);
     }
+  }
+
+  private boolean awaitsExport(ReplicaDriver replica, SnapshotOffer offer) {
+    // mutation recovery-export-before-install: delete statement
+    exporter.requestExport(replica, offer.getTerm());
+    return exporter.isPending(replica.getGroup());
   }
 
   /** A sender that finds damage halfway would otherwise have cost the group a second copy. */

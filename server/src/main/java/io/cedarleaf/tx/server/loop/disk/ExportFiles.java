@@ -1,0 +1,162 @@
+package io.cedarleaf.tx.server.loop.disk;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
+import io.cedarleaf.tx.storage.runtime.WorkerGroup;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The files in one loop's log directory that hold what replicas had before a data loss. */
+public final class ExportFiles {
+  private static final Logger logger = LoggerFactory.getLogger(ExportFiles.class);
+
+  /** Stays within the 30 days of docs/deletion.md. */
+  private static final Duration LIFETIME = Duration.ofDays(14);
+
+  /** An export leaves this many disk reserves available. */
+  private static final int MIN_RESERVE_COUNT = 2;
+
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile("(discarded-\\d+-(\\d{1,18})\\.jsonl)(\\.partial)?");
+  private static final String PARTIAL_SUFFIX = ".partial";
+
+  private final LoopContext context;
+  private final LogDirectory directory;
+  private final BackgroundTasks backgroundTasks;
+  private final WorkerGroup writer;
+
+  /** The Unix time at which each finished export began, by its name without PARTIAL_SUFFIX. */
+  private final Map<String, Long> epochSecondsByName = new TreeMap<>();
+
+  /** Blocks while directory is listed. */
+  ExportFiles(LoopContext context, LogDirectory directory) throws IOException {
+    this.context = context;
+    this.directory = directory;
+    backgroundTasks = new BackgroundTasks(context);
+    writer = new WorkerGroup(backgroundTasks, 1);
+    for (String name : directory.listFiles()) {
+      Matcher matcher = NAME_PATTERN.matcher(name);
+      if (matcher.matches()) {
+        epochSecondsByName.put(matcher.group(1), Long.parseLong(matcher.group(2)));
+      }
+    }
+  }
+
+  public Output createOutput(int group) {
+    return new Output(group, getEpochSeconds());
+  }
+
+  /** Deletes the exports that have reached their lifetime, or all if isDiskLow. */
+  public void deleteExpiredFiles(boolean isDiskLow) {
+    if (epochSecondsByName.isEmpty()) {
+      return;
+    }
+    // mutation recovery-export-lifetime: replace `LIFETIME.toSeconds()` with `Integer.MAX_VALUE`
+    long maxEpochSeconds = isDiskLow ? Long.MAX_VALUE : getEpochSeconds() - LIFETIME.toSeconds();
+    for (String name :
+        epochSecondsByName.entrySet().stream()
+            .filter(entry -> entry.getValue() <= maxEpochSeconds)
+            .map(Map.Entry::getKey)
+            .toList()) {
+      epochSecondsByName.remove(name);
+      logger.warn("Deleting the export {}, with isDiskLow={}", name, isDiskLow);
+      writer.submitTask(() -> deleteFiles(name, name + PARTIAL_SUFFIX));
+    }
+  }
+
+  /** Waits for a running write. */
+  void close() {
+    backgroundTasks.close();
+  }
+
+  private void deleteFiles(String... names) throws IOException {
+    for (String name : names) {
+      // The operator may have moved it.
+      if (directory.hasFile(name)) {
+        directory.deleteFile(name);
+      }
+    }
+    directory.sync();
+  }
+
+  private long getEpochSeconds() {
+    return MICROSECONDS.toSeconds(context.getEpochMicros());
+  }
+
+  /** One export. Its file has PARTIAL_SUFFIX unless it is complete. */
+  public final class Output {
+    private final String name;
+    private final long epochSeconds;
+
+    private Output(int group, long epochSeconds) {
+      this.epochSeconds = epochSeconds;
+      name = "discarded-" + group + "-" + epochSeconds + ".jsonl";
+    }
+
+    /** Runs encoder in the background. callback learns whether its result has been appended. */
+    public void appendBytes(Supplier<byte[]> encoder, Consumer<Boolean> callback) {
+      runTask(
+          () -> {
+            byte[] bytes = encoder.get();
+            long minBytes =
+                MIN_RESERVE_COUNT * DiskReserve.computeReserveBytes(directory.getCapacityBytes());
+            // mutation recovery-export-reserve: replace condition with `false`
+            if (directory.getAvailableBytes() - bytes.length < minBytes) {
+              throw new IOException("less than " + minBytes + " bytes would remain on the disk");
+            }
+            try (LogFile file = directory.openFile(name + PARTIAL_SUFFIX)) {
+              file.write(file.getSize(), ByteBuffer.wrap(bytes));
+              file.sync();
+            }
+          },
+          callback);
+    }
+
+    public void finishFile(boolean isComplete, Runnable callback) {
+      runTask(
+          () -> {
+            if (isComplete) {
+              directory.renameFile(name + PARTIAL_SUFFIX, name);
+            }
+            directory.sync();
+          },
+          isDurable -> {
+            logger.warn(
+                "A data loss has replaced a replica. Its writes stay for {} days in {}, in the log directory of loop {}",
+                LIFETIME.toDays(),
+                isComplete && isDurable ? name : name + PARTIAL_SUFFIX,
+                context.getIdentity().loopIndex());
+            epochSecondsByName.put(name, epochSeconds);
+            callback.run();
+          });
+    }
+
+    /** The operator has accepted the loss of this data, so a failure must not halt the node. */
+    private void runTask(BackgroundTasks.Task task, Consumer<Boolean> callback) {
+      writer.submitTask(
+          () -> {
+            try {
+              task.run();
+              context.execute(() -> callback.accept(true));
+            } catch (IOException | RuntimeException error) {
+              logger.warn("The export {} is incomplete: {}", name, error.toString());
+              context.execute(() -> callback.accept(false));
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.cedarleaf.tx.server.loop.snapshot;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.mvcc.ExportedRow;
+import io.cedarleaf.tx.transaction.state.LoggedWrite;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Encodes the JSON lines of a replica's export, which docs/operations.md describes. */
+final class ExportLines {
+  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+
+  private ExportLines() {}
+
+  static byte[] encodeEntries(List<Entry> entries) {
+    var output = new ByteArrayOutputStream();
+    for (Entry entry : entries) {
+      List<LoggedWrite> writes =
+          entry.getData().isEmpty() ? List.of() : LoggedWrite.decodeEntry(entry.getData());
+      for (LoggedWrite write : writes) {
+        writeLine(
+            output,
+            json -> {
+              json.writeNumberProperty("log_index", entry.getIndex());
+              json.writeStringProperty("transaction_id", TransactionIds.formatId(write.id()));
+              writeChange(json, write.type(), write.key(), write.commitTimestamp());
+              writeContent(json, write.value(), write.amount());
+            });
+      }
+    }
+    return output.toByteArray();
+  }
+
+  static byte[] encodeRows(int group, ByteString chunk) {
+    var output = new ByteArrayOutputStream();
+    for (ExportedRow row : ExportedRow.decodeChunk(group, chunk)) {
+      writeLine(
+          output,
+          json -> {
+            writeChange(json, row.type(), row.key(), row.timestamp());
+            writeContent(json, row.value(), row.amount());
+          });
+    }
+    return output.toByteArray();
+  }
+
+  private static void writeLine(
+      ByteArrayOutputStream output, Consumer<JsonGenerator> propertyWriter) {
+    try (JsonGenerator json = JSON_FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+      json.writeStartObject();
+      propertyWriter.accept(json);
+      json.writeEndObject();
+    }
+    output.write('\n');
+  }
+
+  /** Timestamps and amounts are strings, since they exceed the precision of a double. */
+  private static void writeChange(
+      JsonGenerator json, String type, @Nullable Key key, long commitTimestamp) {
+    json.writeStringProperty("type", type);
+    if (key != null) {
+      json.writeStringProperty("partition", key.getPartition());
+      json.writeStringProperty("item", key.getItem());
+    }
+    if (commitTimestamp != 0) {
+      json.writeStringProperty("commit_timestamp", Long.toString(commitTimestamp));
+    }
+  }
+
+  private static void writeContent(
+      JsonGenerator json, @Nullable ByteString value, @Nullable Long amount) {
+    if (amount != null) {
+      json.writeStringProperty("amount", amount.toString());
+    } else if (value != null && value.isValidUtf8()) {
+      json.writeStringProperty("value", value.toStringUtf8());
+    } else if (value != null) {
+      json.writeBinaryProperty("value_base64", value.toByteArray());
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.cedarleaf.tx.server.loop.snapshot;
+
+import io.cedarleaf.tx.api.proto.DiskSpace;
+import io.cedarleaf.tx.raft.Generations;
+import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.server.loop.context.LoopComponent;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.server.loop.disk.ExportFiles;
+import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the log and the rows of a replica to a file before they are erased, if the replica has
+ * missed a data loss and so may hold the last copy of discarded commits. Runs one export at a time.
+ */
+public final class ReplicaExporter implements LoopComponent {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** 10 s. A read that finds damage never completes. */
+  private static final int READ_TIMEOUT_TICKS = 1_000;
+
+  private final LoopContext context;
+  private final LoopDisk disk;
+
+  /** In the order of their requests, which includes the running one. */
+  private final SequencedMap<Integer, ReplicaStore> pendingStoresByGroup = new LinkedHashMap<>();
+
+  /** The last loss for which this process has requested an export of each group. */
+  private final Map<Integer, Long> lossOrdinalsByGroup = new HashMap<>();
+
+  private @Nullable Export running;
+
+  public ReplicaExporter(LoopContext context, LoopDisk disk) {
+    this.context = context;
+    this.disk = disk;
+  }
+
+  /** Queues an export, once, if the log of replica precedes the loss that groupTerm implies. */
+  public void requestExport(ReplicaDriver replica, long groupTerm) {
+    RaftReplica raft = replica.getRaft();
+    int group = replica.getGroup();
+    long logOrdinal = Generations.getLossOrdinal(raft.getTermAt(raft.getLastIndex()));
+    long lossOrdinal = Generations.getLossOrdinal(Math.max(groupTerm, raft.getTerm()));
+    if (lossOrdinal > Math.max(logOrdinal, lossOrdinalsByGroup.getOrDefault(group, 0L))
+        && raft.getLastIndex() > 0
+        && !raft.getStoreState().isErased()
+        && group != context.getShardMap().getMetadataGroup()) {
+      lossOrdinalsByGroup.put(group, lossOrdinal);
+      pendingStoresByGroup.putIfAbsent(group, replica.getStore());
+    }
+  }
+
+  /** Returns whether the rows and the log of group must stay for an export. */
+  public boolean isPending(int group) {
+    return pendingStoresByGroup.containsKey(group);
+  }
+
+  @Override
+  public void tick(long tickNumber) {
+    disk.getExportFiles()
+        .deleteExpiredFiles(disk.getSpaceMonitor().getSpace() != DiskSpace.DISK_SPACE_AVAILABLE);
+    if (running != null) {
+      running.checkReadTimeout();
+    } else if (!pendingStoresByGroup.isEmpty()) {
+      Map.Entry<Integer, ReplicaStore> next = pendingStoresByGroup.firstEntry();
+      running = new Export(next.getKey(), next.getValue());
+      running.exportEntries(/* minIndex= */ 1);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (running != null) {
+      running.rows.close();
+    }
+  }
+
+  /** The log goes first, because it has the newest commits, and the disk may not hold both. */
+  private final class Export {
+    private final int group;
+    private final ReplicaStore.Export rows;
+    private final ExportFiles.Output output;
+    private boolean isReadingRows;
+    private int readTickCount;
+    private boolean hasSkippedEntries;
+
+    Export(int group, ReplicaStore store) {
+      this.group = group;
+      rows = store.openExport();
+      output = disk.getExportFiles().createOutput(group);
+    }
+
+    void exportEntries(long minIndex) {
+      disk.getLog()
+          .scanEntries(
+              group,
+              minIndex,
+              PAGE_BYTES,
+              page -> {
+                hasSkippedEntries |= page.readFailed();
+                appendLines(
+                    () -> ExportLines.encodeEntries(page.entries()),
+                    page.lastIndex() == 0
+                        ? this::exportRows
+                        : () -> exportEntries(page.lastIndex() + 1));
+              });
+    }
+
+    void checkReadTimeout() {
+      if (isReadingRows && ++readTickCount > READ_TIMEOUT_TICKS) {
+        finishExport(/* isComplete= */ false);
+      }
+    }
+
+    private void exportRows() {
+      readTickCount = 0;
+      isReadingRows = true;
+      rows.readChunk(
+          PAGE_BYTES,
+          chunk -> {
+            isReadingRows = false;
+            if (chunk.isEmpty()) {
+              finishExport(/* isComplete= */ !hasSkippedEntries);
+            } else {
+              appendLines(() -> ExportLines.encodeRows(group, chunk), this::exportRows);
+            }
+          });
+    }
+
+    private void appendLines(Supplier<byte[]> encoder, Runnable nextStep) {
+      output.appendBytes(
+          encoder,
+          isAppended -> {
+            if (isAppended) {
+              nextStep.run();
+            } else {
+              finishExport(/* isComplete= */ false);
+            }
+          });
+    }
+
+    private void finishExport(boolean isComplete) {
+      isReadingRows = false;
+      rows.close();
+      output.finishFile(
+          isComplete,
+          () -> {
+            pendingStoresByGroup.remove(group);
+            running = null;
+          });
+    }
+  }
+}

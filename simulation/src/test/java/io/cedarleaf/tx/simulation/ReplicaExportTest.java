@@ -1,0 +1,161 @@
+package io.cedarleaf.tx.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Two replicas of shard 0 have a commit, and return after the third has recovered without it. */
+class ReplicaExportTest extends ScriptedTest {
+  private static final String TEXT = "the \"last\"\ncopy é";
+  private static final String TEXT_JSON = "\"value\":\"the \\\"last\\\"\\ncopy é\"";
+
+  private List<SimulatedNode> listedNodes;
+
+  @Test
+  @DetectsMutation(
+      name = "recovery-export-before-install",
+      rule = "A replica that has missed a loss is exported before its rebuild.")
+  @DetectsMutation(
+      name = "recovery-export-lifetime",
+      rule = "An export is deleted within the erasure limit.")
+  void exportsTheDiscardedCommitAndDeletesItLater() throws IOException {
+    discardCommit(ClusterConfig.create(3, 1), Duration.ofSeconds(35));
+
+    startListedNodes();
+
+    for (SimulatedNode node : listedNodes) {
+      assertThat(readExport(node))
+          .anyMatch(line -> line.startsWith("{\"log_index\"") && line.contains(TEXT_JSON))
+          .anyMatch(
+              line ->
+                  line.startsWith("{\"type\":\"value\"")
+                      && line.contains(TEXT_JSON)
+                      && line.contains("\"item\":\"note\""))
+          .anyMatch(line -> line.contains("\"value_base64\":\"/w==\""))
+          .anyMatch(
+              line -> line.startsWith("{\"type\":\"delta\"") && line.contains("\"amount\":\"-7\""));
+    }
+    SimulatedNode node = listedNodes.getFirst();
+    node.kill();
+    node.shiftClock(Duration.ofDays(13));
+    node.start();
+    cluster.runFor(SECOND);
+    assertThat(listExports(node)).hasSize(1);
+    node.shiftClock(Duration.ofDays(15));
+    cluster.runFor(SECOND);
+    assertThat(listExports(node)).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "recovery-export-before-deletion",
+      rule = "A replica that has missed a loss is exported before its deletion.")
+  void exportsAReplicaThatHasMovedAway() throws IOException {
+    MoveSettings settings =
+        MoveSettings.newBuilder()
+            .setRebuildDelayMillis(10_000)
+            .setMaxMoveCount(4)
+            .setBytesPerSecond(32 << 20)
+            .build();
+    discardCommit(ClusterConfig.create(7, 1).withMoves(0, settings), SECOND);
+    SimulatedNode node = listedNodes.getFirst();
+    cluster.waitUntil(
+        "the shard has left the listed node",
+        () -> !cluster.getMap().getShards(0).getNodeIdsList().contains(node.getId()));
+
+    node.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getEventCounts().get("replica_deleted")).isPositive();
+    assertThat(readExport(node)).anyMatch(line -> line.contains(TEXT_JSON));
+    listedNodes.getLast().start();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "recovery-export-reserve",
+      rule = "An export leaves twice the disk's reserve available.")
+  void rebuildsWithoutAnExportOnANearlyFullDisk() {
+    discardCommit(ClusterConfig.create(3, 1), Duration.ofSeconds(35));
+    SimulatedNode node = listedNodes.getFirst();
+    getLogDirectory(node).setCapacityBytes(10L << 30);
+    getLogDirectory(node).setForeignBytes(8_500L << 20);
+
+    startListedNodes();
+
+    assertThat(listExports(node)).isEmpty();
+    assertThat(listExports(listedNodes.getLast())).hasSize(1);
+  }
+
+  /** After an idleTime of 35 s, a checkpoint covers the commit. */
+  private void discardCommit(ClusterConfig config, Duration idleTime) {
+    startCluster(config);
+    List<SimulatedNode> replicas =
+        cluster.getMap().getShards(0).getNodeIdsList().stream().map(cluster::getNode).toList();
+    listedNodes = replicas.subList(0, 2);
+    SimulatedNode survivor = replicas.getLast();
+    survivor.kill();
+    cluster.runFor(SECOND);
+    // The history's check permits no lost commit.
+    var response = new CompletableFuture<Response>();
+    listedNodes
+        .getFirst()
+        .submitRequest(
+            createCommit(
+                0,
+                Steps.put(getKey(0, "note"), ByteString.copyFromUtf8(TEXT), Versions.ANY),
+                Steps.append(getKey(0, "log"), ByteString.fromHex("ff")),
+                Steps.add(getKey(0, "counter"), -7)),
+            response::complete);
+    assertCommitted(cluster.waitFor(response));
+    cluster.runFor(idleTime);
+    listedNodes.forEach(SimulatedNode::kill);
+    survivor.start();
+    cluster.runFor(SECOND);
+    cluster
+        .getNodes()
+        .forEach(
+            node ->
+                node.acceptDataLoss(listedNodes.getFirst().getId(), listedNodes.getLast().getId()));
+    cluster.waitForLeader(0);
+  }
+
+  private void startListedNodes() {
+    listedNodes.forEach(SimulatedNode::start);
+    cluster.waitUntilReady();
+    assertThat(readRecord(0, "note").getValue()).isEmpty();
+  }
+
+  private static MemoryDirectory getLogDirectory(SimulatedNode node) {
+    return node.getDisk().logs().getFirst();
+  }
+
+  private static List<String> listExports(SimulatedNode node) {
+    return getLogDirectory(node).listFiles().stream()
+        .filter(name -> name.startsWith("discarded-"))
+        .toList();
+  }
+
+  private static List<String> readExport(SimulatedNode node) throws IOException {
+    assertThat(listExports(node)).singleElement().asString().matches("discarded-0-\\d+\\.jsonl");
+    try (LogFile file = getLogDirectory(node).openFile(listExports(node).getFirst())) {
+      byte[] bytes = new byte[(int) file.getSize()];
+      file.read(0, ByteBuffer.wrap(bytes));
+      return new String(bytes, UTF_8).lines().toList();
+    }
+  }
+}

@@ -29,7 +29,8 @@ class IntentEvictionTest extends Scenario {
   void restoresNoLargeIntent() {
     List<PendingResponse> commits = startUndecidedCommits();
     follower.writeCheckpoint();
-    assertThat(follower.stateMachine.getIntentBytes()).isGreaterThan(INTENT_COUNT * VALUE.size());
+    assertThat(follower.stateMachine.getIntentBytes())
+        .isGreaterThan((long) INTENT_COUNT * VALUE.size());
 
     follower.restoreCheckpoint();
 

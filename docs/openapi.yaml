@@ -108,6 +108,81 @@ paths:
       summary: Returns one page of a partition's items.
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Scan'}}}}
       responses: *readResponses
+  /v1/feeds:
+    parameters: [$ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
+    get:
+      operationId: listFeeds
+      summary: Returns every change feed with its state and lag.
+      responses: &feedResponses
+        '200':
+          description: All feeds, or the one that was created or acknowledged, or none after a deletion.
+          content: {application/json: {schema: {type: object, required: [feeds], properties: {feeds: {type: array, items: {$ref: '#/components/schemas/Feed'}}}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/feeds/{name}/create:
+    parameters: [$ref: '#/components/parameters/feedName', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
+    post:
+      operationId: createFeed
+      summary: Starts to retain changes, or returns the feed that exists with the same options.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                max_lag_seconds: {type: integer, minimum: 60, maximum: 86400, default: 3600}
+                part_count: {type: integer, minimum: 1, maximum: 64, default: 1}
+                include_snapshot: {type: boolean}
+      responses: *feedResponses
+  /v1/feeds/{name}/read:
+    parameters: [$ref: '#/components/parameters/feedName', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
+    post:
+      operationId: readFeed
+      summary: Returns one page of whole transactions in commit order, or 410 with the error FEED_EXPIRED.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                position: {type: string, description: Of a page or a transaction. The default is the acknowledged position of part.}
+                part: {type: integer, minimum: 0, maximum: 63, default: 0}
+                size_bytes: {type: integer, minimum: 0, maximum: 4194304, default: 1048576}
+                include_outcomes: {type: boolean}
+      responses:
+        '200':
+          description: The page, which may be empty.
+          content: {application/json: {schema: {$ref: '#/components/schemas/FeedPage'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/feeds/{name}/acknowledge:
+    parameters: [$ref: '#/components/parameters/feedName', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
+    post:
+      operationId: acknowledgeFeed
+      summary: Releases the changes of one part before a position.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [position]
+              properties:
+                position: {type: string}
+      responses: *feedResponses
+  /v1/feeds/{name}/delete:
+    parameters: [$ref: '#/components/parameters/feedName', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
+    post:
+      operationId: deleteFeed
+      summary: Deletes a feed, if it exists.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: {}
+      responses: *feedResponses
   /v1/cluster:
     parameters: [$ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     get:
@@ -147,6 +222,7 @@ components:
     token: {type: http, scheme: bearer, description: Required over https by a node with a security directory.}
   parameters:
     id: {name: id, in: path, required: true, description: Up to 128 bytes of UTF-8., schema: {type: string, minLength: 1, maxLength: 128}}
+    feedName: {name: name, in: path, required: true, schema: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$'}}
     clusterId: {name: cedartx-cluster-id, in: header, description: A node of another cluster answers 412 with the error WRONG_CLUSTER. Replies name the node's cluster in the same header., schema: {type: string}}
     timeout: {name: timeout_millis, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 5000}}
   responses:
@@ -301,6 +377,53 @@ components:
         commit_timestamp: {$ref: '#/components/schemas/Decimal'}
         transaction_id: {type: string, format: uuid}
         step_index: {type: integer}
+    Feed:
+      type: object
+      required: [name, state, max_lag_seconds, part_count, include_snapshot, start_timestamp, lag_millis]
+      properties:
+        name: {type: string}
+        state: {enum: [ACTIVE, EXPIRED, INCOMPLETE]}
+        expiry_reason: {type: string}
+        max_lag_seconds: {type: integer}
+        part_count: {type: integer}
+        include_snapshot: {type: boolean}
+        start_timestamp: {$ref: '#/components/schemas/Decimal'}
+        lag_millis: {type: array, items: {type: integer}, description: The age of each part's acknowledged position.}
+    FeedPage:
+      type: object
+      required: [start_position, records, lost_keys, transactions, position, resolved_timestamp, caught_up]
+      properties:
+        start_position: {type: string}
+        records: {type: array, items: {$ref: '#/components/schemas/Record'}, description: Of the initial snapshot.}
+        lost_keys: {type: array, items: {type: object, properties: {partition: {type: string}, item: {type: string}}}}
+        transactions:
+          type: array
+          items:
+            type: object
+            required: [transaction_id, commit_timestamp, changes, position]
+            properties:
+              transaction_id: {type: string, format: uuid}
+              commit_timestamp: {$ref: '#/components/schemas/Decimal'}
+              status: {enum: [COMMITTED, ABORTED], description: With include_outcomes.}
+              reason: {type: string}
+              changes: {type: array, items: {$ref: '#/components/schemas/Change'}}
+              position: {type: string, description: Resumes after this transaction.}
+        position: {type: string, description: Where the next page begins.}
+        resolved_timestamp: {$ref: '#/components/schemas/Decimal'}
+        caught_up: {type: boolean, description: Pause before the next read.}
+    Change:
+      type: object
+      required: [op, partition]
+      properties:
+        op: {enum: [put, delete, add, append, trim]}
+        partition: {type: string}
+        item: {type: string}
+        value: {type: string}
+        value_base64: {type: string, contentEncoding: base64}
+        value_lost: {type: boolean, description: Replaces a value that was damaged beyond repair.}
+        delta: {$ref: '#/components/schemas/Decimal'}
+        step_index: {type: integer}
+        through: {$ref: '#/components/schemas/Entry'}
     ClusterMap:
       type: object
       required: [cluster_id, version, nodes, shards, metadata]

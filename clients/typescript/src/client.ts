@@ -10,6 +10,7 @@ import {
   createOutcomeError,
   RefusalError,
 } from "./errors.js";
+import { FeedClient } from "./feeds.js";
 import { HotSlots } from "./hot-slots.js";
 import { fetchOverHttp1 } from "./http1-fetch.js";
 import { generateId } from "./ids.js";
@@ -106,6 +107,11 @@ export class CedartxClient {
         },
       },
     );
+  }
+
+  /** The operations on change feeds. */
+  get feeds(): FeedClient {
+    return new FeedClient(this.#dispatcher);
   }
 
   /**

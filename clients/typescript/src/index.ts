@@ -8,6 +8,8 @@ export {
   RefusalError,
   UnknownOutcomeError,
 } from "./errors.js";
+export type * from "./feed-types.js";
+export type { FeedClient } from "./feeds.js";
 export { generateId } from "./ids.js";
 export type { Transaction, TransactionReadOptions } from "./transaction.js";
 export type * from "./types.js";

@@ -51,6 +51,14 @@ public final class Limits {
 
   public static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
   public static final int MAX_PIN_SECONDS = 60 * 60;
+  public static final int MAX_FEED_COUNT = 32;
+  public static final int MAX_FEED_PART_COUNT = 64;
+  public static final int MIN_FEED_LAG_SECONDS = 60;
+  public static final int DEFAULT_FEED_LAG_SECONDS = 60 * 60;
+  public static final int MAX_FEED_LAG_SECONDS = 24 * 60 * 60;
+  public static final int DEFAULT_FEED_PAGE_BYTES = 1 << 20;
+  public static final int MAX_FEED_PAGE_BYTES = 4 << 20;
+
   public static final long MIN_RETENTION_SECONDS = 60;
   public static final long MAX_RETENTION_SECONDS = 100L * 365 * 24 * 60 * 60;
 

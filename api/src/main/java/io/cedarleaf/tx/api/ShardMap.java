@@ -2,8 +2,10 @@ package io.cedarleaf.tx.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.IntMath;
 import io.cedarleaf.tx.api.proto.ClusterMapOrBuilder;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -59,6 +61,15 @@ public final class ShardMap {
 
   public int getShardOfSlot(int slot) {
     return slot % shardCount;
+  }
+
+  /** Returns the shards that have a slot with this remainder, in ascending order. */
+  public List<Integer> listShardsOfSlots(int modulus, int remainder) {
+    int divisor = IntMath.gcd(shardCount, modulus);
+    return IntStream.range(0, shardCount)
+        .filter(shard -> shard % divisor == remainder % divisor)
+        .boxed()
+        .toList();
   }
 
   /** partitionHash is a result of {@link Sharding#hashPartition}. */

@@ -96,6 +96,10 @@ public final class BlockingClient implements AutoCloseable {
     return waitFor(client::getClusterMap);
   }
 
+  public BlockingFeedClient getFeeds() {
+    return new BlockingFeedClient(this);
+  }
+
   public NodeStatus getNodeStatus(String endpoint) {
     return waitFor(() -> client.getNodeStatus(endpoint));
   }

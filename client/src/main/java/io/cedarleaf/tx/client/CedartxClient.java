@@ -47,6 +47,7 @@ public final class CedartxClient implements AutoCloseable {
   private final ClientEnvironment environment;
   private final Dispatcher dispatcher;
   private final VersionScope versionScope;
+  private volatile boolean isClosed;
 
   /** Creates a client that uses no thread, socket, clock or randomness but environment's. */
   public CedartxClient(ClientOptions options, ClientEnvironment environment) {
@@ -80,6 +81,11 @@ public final class CedartxClient implements AutoCloseable {
   /** Returns a blocking view of this client. */
   public BlockingClient asBlocking() {
     return new BlockingClient(this);
+  }
+
+  /** Returns the operations on change feeds. */
+  public FeedClient getFeeds() {
+    return new FeedClient(this);
   }
 
   /** Returns the scheduler on which futures complete. Its tasks must not block. */
@@ -312,11 +318,16 @@ public final class CedartxClient implements AutoCloseable {
   /** Closes the connections. Outstanding requests end as unknown or unavailable. */
   @Override
   public void close() {
+    isClosed = true;
     dispatcher.close();
   }
 
   VersionScope getVersionScope() {
     return versionScope;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   ClientOptions getOptions() {

@@ -38,6 +38,7 @@ final class Responses {
       case UNAVAILABLE -> new UnavailableException(refusal.getMessage());
       case SNAPSHOT_EXPIRED -> new SnapshotExpiredException(refusal.getMessage());
       case UNAUTHENTICATED, PERMISSION_DENIED -> new AccessDeniedException(refusal.getMessage());
+      case FEED_EXPIRED -> new FeedExpiredException(refusal.getMessage());
       case WRONG_CLUSTER -> new WrongClusterException(refusal.getMessage());
       case EXPIRED -> new IdExpiredException(refusal.getMessage());
       default -> new InvalidRequestException(refusal.getCode(), refusal.getMessage());

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.wire.FeedRequests;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -333,6 +334,8 @@ final class Router {
               : Sharding.getSlot(request.getRead().getKeys(0).getPartition());
       case SCAN -> Sharding.getSlot(request.getScan().getPartition());
       case MAINTENANCE -> request.getMaintenance().getShard();
+      case CREATE_FEED, DELETE_FEED, LIST_FEEDS, READ_FEED, ACKNOWLEDGE_FEED ->
+          FeedRequests.getSlot(request);
       case GET_CLUSTER_MAP, BODY_NOT_SET -> -1;
     };
   }

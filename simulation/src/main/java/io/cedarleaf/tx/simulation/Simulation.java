@@ -9,8 +9,10 @@ import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Scheduler;
 import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.workload.history.AsyncLoops;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.FinalPhase;
+import io.cedarleaf.tx.workload.history.random.FeedWorkload;
 import io.cedarleaf.tx.workload.history.random.RandomWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One random run: a seed selects the cluster, the workload and the faults. The safety phase runs
@@ -44,6 +47,12 @@ public final class Simulation {
   /** In a run whose seed is a multiple of this, a {@link LongFaultPhase} comes first. */
   private static final int SEEDS_PER_LONG_FAULT_RUN = 5;
 
+  /** A feed holds the horizon, so a run whose seed is a multiple of this has none. */
+  private static final int SEEDS_PER_RUN_WITHOUT_FEED = 3;
+
+  /** Exceeds the snapshot lifetime of most runs. */
+  private static final Duration MAX_FEED_PAUSE = Duration.ofSeconds(5);
+
   /** With the default demotion timeout, the second fault comes 30 s after the first. */
   private static final Duration DEMOTION_MARGIN = Duration.ofSeconds(5);
 
@@ -56,11 +65,18 @@ public final class Simulation {
   private final DataLossBudget budget;
   private final BackupWorkload backupWorkload;
   private final boolean hasLongFault;
+  private final long seed;
+
+  /** Null in a run without a change feed. */
+  private @Nullable FeedWorkload feedWorkload;
+
+  private CompletableFuture<Void> feedConsumers = CompletableFuture.completedFuture(null);
 
   /** Holds cluster, and then the target of the restore. */
   private final List<SimulatedCluster> clusters = new ArrayList<>();
 
   private Simulation(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
     ClusterConfig config = ClusterConfig.createRandom(random);
     if (seed % SEEDS_PER_MEMBERSHIP_RUN == 0) {
@@ -144,6 +160,7 @@ public final class Simulation {
     cluster.waitUntilReady();
     cluster.waitFor(sessions);
     backupWorkload.waitForBackups();
+    finishFeed();
     cluster.waitUntil("every intent and open record is gone", this::isDrained);
     // A later snapshot could replace a replica that differs.
     var replicaChecker = new ReplicaChecker(cluster);
@@ -255,6 +272,9 @@ public final class Simulation {
       startMoves.run();
     }
     CompletableFuture<Void> sessions = CompletableFuture.allOf(earlierSessions, workload.start());
+    if (seed % SEEDS_PER_RUN_WITHOUT_FEED != 0) {
+      startFeed(clients.getLast(), faultGap.multipliedBy(MEAN_FAULT_COUNT / 2));
+    }
     // A pinned snapshot stops garbage collection, so half of the runs have no backup.
     boolean takesBackups = random.nextBoolean();
     if (takesBackups) {
@@ -275,6 +295,26 @@ public final class Simulation {
       backupWorkload.scheduleBackups(1, faultGap);
     }
     return sessions;
+  }
+
+  /** Creates a feed at a random time within period, so that its snapshot has records. */
+  private void startFeed(CedartxClient client, Duration period) {
+    var feedRandom = new SplittableRandom(~seed);
+    
+    var workload = new FeedWorkload(client, scheduler, "feed", feedRandom.nextLong(), MAX_FEED_PAUSE, 1 << feedRandom.nextInt(12, 21));
+    feedWorkload = workload;
+    feedConsumers =
+        AsyncLoops.createDelay(scheduler, feedRandom.nextLong(period.toNanos()))
+            .thenCompose(_ -> workload.start());
+  }
+
+  private void finishFeed() {
+    if (feedWorkload != null) {
+      cluster.waitFor(feedWorkload.stop());
+      cluster.waitFor(feedConsumers);
+      cluster.countEvent(
+          feedWorkload.getTransactionCount() > 0 ? "feed_checked" : "empty_feed_checked");
+    }
   }
 
   private ClientOptions customizeClient(ClientOptions options) {

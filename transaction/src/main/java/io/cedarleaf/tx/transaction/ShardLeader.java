@@ -14,6 +14,7 @@ import io.cedarleaf.tx.transaction.coordinator.Stager;
 import io.cedarleaf.tx.transaction.coordinator.StatusTable;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.maintenance.AbortDetailEraser;
+import io.cedarleaf.tx.transaction.maintenance.FeedHandler;
 import io.cedarleaf.tx.transaction.maintenance.Maintainer;
 import io.cedarleaf.tx.transaction.maintenance.OutcomePurger;
 import io.cedarleaf.tx.transaction.participant.LeaderIntentLimit;
@@ -51,6 +52,7 @@ final class ShardLeader {
   private final Reader reader;
   private final Sweeper sweeper;
   private final Maintainer maintainer;
+  private final FeedHandler feedHandler;
   private final OutcomePurger purger;
   private final AbortDetailEraser detailEraser;
   private final Supplier<Proposer> proposers;
@@ -73,7 +75,8 @@ final class ShardLeader {
     this.stager = new Stager(leadership, records);
     this.participant = new Participant(validator, intentLimit);
     this.reader = new Reader(validator, scratch.reads);
-    this.sweeper = new Sweeper(validator, coordinator, participant);
+    this.feedHandler = new FeedHandler(leadership);
+    this.sweeper = new Sweeper(validator, coordinator, participant, feedHandler);
     this.maintainer = new Maintainer(leadership);
     this.purger = new OutcomePurger(leadership);
     this.detailEraser = new AbortDetailEraser(leadership);
@@ -254,6 +257,7 @@ final class ShardLeader {
       case FAIL_STALLED_VALIDATION ->
           participant.failStalledValidation(call.getFailStalledValidation());
       case POLL_WRITES -> leadership.recentWrites.handlePoll(call.getPollWrites(), responder);
+      case FEED -> feedHandler.handleCall(call.getFeed(), responder);
       case PROBE -> responder.sendDone();
       case BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());
@@ -283,7 +287,7 @@ final class ShardLeader {
       case SCAN -> reader.startScan(request.getScan(), timeoutMillis, responder);
       case MAINTENANCE ->
           maintainer.handleRequest(request.getMaintenance(), timeoutMillis, responder);
-      case COMMIT, READ, GET_CLUSTER_MAP, BODY_NOT_SET ->
+      default ->
           throw new VerifyException("a shard got a request of type " + request.getBodyCase());
     }
   }

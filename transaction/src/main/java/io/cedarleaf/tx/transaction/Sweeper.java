@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.maintenance.FeedHandler;
 import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -34,10 +35,16 @@ final class Sweeper {
   private final Validator validator;
   private final Coordinator coordinator;
   private final Participant participant;
+  private final FeedHandler feedHandler;
   private long nextSweepNanos;
   private long sweepCount;
 
-  Sweeper(Validator validator, Coordinator coordinator, Participant participant) {
+  Sweeper(
+      Validator validator,
+      Coordinator coordinator,
+      Participant participant,
+      FeedHandler feedHandler) {
+    this.feedHandler = feedHandler;
     this.leadership = validator.leadership;
     this.validator = validator;
     this.coordinator = coordinator;
@@ -74,6 +81,7 @@ final class Sweeper {
       leadership.context.countEvent(Event.STAGED_EXPIRED);
       coordinator.abort(id, AbortReason.ABORT_REASON_TIMED_OUT, EXPIRY_TIMEOUT_MILLIS, _ -> {});
     }
+    feedHandler.expireFeeds(oracleTimestamp);
     long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
     if (oracleTimestamp - lifetime - leadership.state.getHorizon()
         > lifetime / HORIZON_STEP_DIVISOR) {

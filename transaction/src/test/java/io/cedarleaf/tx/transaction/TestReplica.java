@@ -179,6 +179,11 @@ final class TestReplica implements ReplicatedLog {
   }
 
   @Override
+  public boolean isRetentionSpaceLow() {
+    return diskShortage != null;
+  }
+
+  @Override
   public DiskShortage getDiskShortage() {
     return diskShortage;
   }

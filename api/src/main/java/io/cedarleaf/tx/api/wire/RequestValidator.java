@@ -55,6 +55,8 @@ public final class RequestValidator {
           checkKnownFields("get_cluster_map", request.decodeRequest().getGetClusterMap());
       case MAINTENANCE ->
           MaintenanceValidator.validateRequest(request.decodeRequest().getMaintenance());
+      case CREATE_FEED, DELETE_FEED, LIST_FEEDS, READ_FEED, ACKNOWLEDGE_FEED ->
+          FeedRequests.validateRequest(request.decodeRequest());
       case BODY_NOT_SET -> throw createInvalid("request has no body");
     }
   }

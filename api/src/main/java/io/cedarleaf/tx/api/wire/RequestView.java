@@ -161,6 +161,8 @@ public final class RequestView extends MessageView {
         case SCAN -> shardMap.getShard(decodeRequest().getScan().getPartition());
         case MAINTENANCE ->
             Math.floorMod(decodeRequest().getMaintenance().getShard(), shardMap.getShardCount());
+        case CREATE_FEED, DELETE_FEED, LIST_FEEDS, READ_FEED, ACKNOWLEDGE_FEED ->
+            shardMap.getShardOfSlot(FeedRequests.getSlot(decodeRequest()));
         case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
       };
     } catch (InvalidRequestException exception) {

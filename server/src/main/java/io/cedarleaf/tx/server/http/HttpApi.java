@@ -114,6 +114,7 @@ public final class HttpApi implements HttpService {
     return routingContext.method() == HttpMethod.GET
             || path.equals(Route.READ.path)
             || path.equals(Route.SCAN.path)
+            || path.startsWith(Route.LIST_FEEDS.path)
         ? ExchangeType.BIDI_STREAMING
         : ExchangeType.REQUEST_STREAMING;
   }
@@ -268,6 +269,7 @@ public final class HttpApi implements HttpService {
   private static boolean isStreamed(Response response) {
     return response.getSerializedSize() > SMALL_BODY_BYTES
         && (response.hasReadResult()
+            || response.hasFeedPage()
             || response.hasClusterMap()
             || response.getOutcome().getStagedStepsCount() > 0);
   }

@@ -94,7 +94,8 @@ public final class HttpResponses {
       case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
       case DISK_FULL -> HttpStatus.INSUFFICIENT_STORAGE;
-      case SNAPSHOT_EXPIRED, EXPIRED, VALUE_LOST -> HttpStatus.GONE;
+      case SNAPSHOT_EXPIRED, EXPIRED, VALUE_LOST, FEED_EXPIRED -> HttpStatus.GONE;
+      case FEED_NOT_FOUND -> HttpStatus.NOT_FOUND;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
       case WRONG_CLUSTER -> HttpStatus.PRECONDITION_FAILED;

@@ -39,7 +39,7 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonResponses {
   private static final JsonFactory FACTORY = new JsonFactory();
 
-  private final JsonGenerator json;
+  final JsonGenerator json;
 
   /** The cluster of the response that is being written. */
   private @Nullable String clusterId;
@@ -96,7 +96,7 @@ public final class JsonResponses {
     return formatObject(writer -> writer.writeError(code, message));
   }
 
-  private static byte[] formatObject(Consumer<JsonResponses> fieldWriter) {
+  static byte[] formatObject(Consumer<JsonResponses> fieldWriter) {
     var output = new ByteArrayOutputStream(128);
     writeObject(output, fieldWriter);
     return output.toByteArray();
@@ -122,6 +122,8 @@ public final class JsonResponses {
       case DIGEST -> json.writeStringProperty("digest", formatDigest(response.getDigest()));
       case READ_RESULT -> writeReadResult(response.getReadResult());
       case CLUSTER_MAP -> writeClusterMap(response.getClusterMap());
+      case FEED_LIST -> new JsonFeedResponses(this).writeList(response.getFeedList());
+      case FEED_PAGE -> new JsonFeedResponses(this).writePage(response.getFeedPage());
       case MAINTENANCE_STATE, BACKUP_PAGE, BODY_NOT_SET ->
           throw new IllegalArgumentException(response.getBodyCase() + " has no JSON form");
     }
@@ -228,7 +230,7 @@ public final class JsonResponses {
     writeFlag("unchanged", record.getUnchanged());
   }
 
-  private void writeRecord(KeyRecord record) {
+  void writeRecord(KeyRecord record) {
     writeRecordHeader(record);
     if (record.getUnchanged()) {
       return;
@@ -251,7 +253,7 @@ public final class JsonResponses {
     writePosition(EntryPositions.of(entry));
   }
 
-  private void writePosition(EntryPosition position) {
+  void writePosition(EntryPosition position) {
     writeDecimal("commit_timestamp", position.getCommitTimestamp());
     json.writeStringProperty(
         "transaction_id", TransactionIds.formatId(position.getTransactionId()));
@@ -259,7 +261,7 @@ public final class JsonResponses {
   }
 
   /** Omits a flag that is false. */
-  private void writeFlag(String name, boolean isSet) {
+  void writeFlag(String name, boolean isSet) {
     if (isSet) {
       json.writeBooleanProperty(name, true);
     }
@@ -292,7 +294,7 @@ public final class JsonResponses {
     json.writeEndArray();
   }
 
-  private <T> void writeObjects(String name, List<T> elements, Consumer<T> fieldWriter) {
+  <T> void writeObjects(String name, List<T> elements, Consumer<T> fieldWriter) {
     json.writeArrayPropertyStart(name);
     for (T element : elements) {
       json.writeStartObject();
@@ -308,12 +310,12 @@ public final class JsonResponses {
         : Versions.formatVersion(version, clusterId);
   }
 
-  private void writeKey(Key key) {
+  void writeKey(Key key) {
     json.writeStringProperty("partition", key.getPartition())
         .writeStringProperty("item", key.getItem());
   }
 
-  private void writeValue(ByteString value) {
+  void writeValue(ByteString value) {
     if (value.isValidUtf8()) {
       json.writeName("value").writeUTF8String(value.toByteArray(), 0, value.size());
     } else {
@@ -328,7 +330,7 @@ public final class JsonResponses {
   }
 
   /** JavaScript would round a 64-bit number. */
-  private void writeDecimal(String name, long value) {
+  void writeDecimal(String name, long value) {
     json.writeStringProperty(name, Long.toString(value));
   }
 }

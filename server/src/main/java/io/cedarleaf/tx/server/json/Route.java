@@ -18,6 +18,11 @@ public enum Route {
   INSPECT(HttpMethod.GET, "/v1/transactions/{id}", "include_steps"),
   READ(HttpMethod.POST, "/v1/read"),
   SCAN(HttpMethod.POST, "/v1/scan"),
+  LIST_FEEDS(HttpMethod.GET, "/v1/feeds"),
+  CREATE_FEED(HttpMethod.POST, "/v1/feeds/{name}/create"),
+  READ_FEED(HttpMethod.POST, "/v1/feeds/{name}/read"),
+  ACKNOWLEDGE_FEED(HttpMethod.POST, "/v1/feeds/{name}/acknowledge"),
+  DELETE_FEED(HttpMethod.POST, "/v1/feeds/{name}/delete"),
   GET_CLUSTER_MAP(HttpMethod.GET, "/v1/cluster");
 
   private static final ImmutableList<Route> ROUTES = ImmutableList.copyOf(values());

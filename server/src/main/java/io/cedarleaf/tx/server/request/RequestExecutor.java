@@ -21,7 +21,7 @@ public interface RequestExecutor {
   /** Returns whether the result of a request of type may be replaced with a refusal. */
   static boolean isReadOnly(Request.BodyCase type) {
     return switch (type) {
-      case READ, SCAN, INSPECT -> true;
+      case READ, SCAN, INSPECT, LIST_FEEDS, READ_FEED -> true;
       default -> false;
     };
   }

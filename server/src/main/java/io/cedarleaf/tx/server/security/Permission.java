@@ -14,9 +14,9 @@ public enum Permission {
   /** A request type that is not listed needs ADMIN, so that a new one is never open by mistake. */
   static Permission getRequiredPermission(Request.BodyCase requestType) {
     return switch (requestType) {
-      case READ, SCAN, INSPECT, GET_CLUSTER_MAP -> READ;
+      case READ, SCAN, INSPECT, GET_CLUSTER_MAP, LIST_FEEDS, READ_FEED -> READ;
       // A status query aborts a transaction that has no outcome yet.
-      case COMMIT, STAGE, GET_STATUS, ABORT -> WRITE;
+      case COMMIT, STAGE, GET_STATUS, ABORT, ACKNOWLEDGE_FEED -> WRITE;
       default -> ADMIN;
     };
   }

@@ -47,6 +47,13 @@ public final class RowKeyEncoder {
     return appendLong(idHigh).appendLong(idLow);
   }
 
+  /** Encodes the key of a metadata row whose type is ordered by timestamp and ID. */
+  public RowKeyEncoder encodeTimedKey(int type, long timestamp, long idHigh, long idLow) {
+    buffer.putInt(Integer.BYTES, type, BIG_ENDIAN);
+    length = 2 * Integer.BYTES;
+    return appendLong(timestamp).appendLong(idHigh).appendLong(idLow);
+  }
+
   /** The key is the first getLength bytes. */
   public byte[] getArray() {
     return buffer.byteArray();

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.mvcc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.storage.file.DiskReserve;
 import io.cedarleaf.tx.storage.key.RecordKey;
 import io.cedarleaf.tx.storage.key.RowKeyEncoder;
@@ -50,6 +51,10 @@ final class GarbageCollector {
   private WriteBatch stepWrites = new WriteBatch();
 
   private LoadEpoch loadEpoch = new LoadEpoch();
+
+  /** No change row precedes this key. A search from the first would pass every deletion marker. */
+  private byte[] changeKey;
+
   private long collectedHorizon;
   private boolean collecting;
   private boolean stopped;
@@ -58,6 +63,7 @@ final class GarbageCollector {
     this.keys = keys;
     this.store = store;
     this.environment = environment;
+    this.changeKey = keys.createChangeKey(EntryPositions.START);
     store.getGarbageLocations().removeGroup(keys);
   }
 
@@ -197,7 +203,8 @@ final class GarbageCollector {
         Cursor cursor = view.getCursor(Table.METADATA);
         byte[] key = cursor.seek(listKey);
         if (key == null || GroupKeys.getGarbageTimestamp(key) > horizon) {
-          return findRetainedTombstones(cursor);
+          WriteBatch tombstones = findRetainedTombstones(cursor);
+          return tombstones.isEmpty() ? findChangeRows(cursor, deletes) : tombstones;
         }
         listKey = key;
         coveringRows = deleteListedRows(cursor.getValue(), deletes);
@@ -214,6 +221,19 @@ final class GarbageCollector {
       deleteOrRetainTombstones(coveringRows, deletes);
       deletes.addDelete(Table.METADATA, listKey);
       coveringRows = null;
+      return deletes;
+    }
+
+    private WriteBatch findChangeRows(Cursor cursor, WriteBatch deletes) {
+      for (byte[] key = cursor.seek(changeKey);
+          key != null
+              && GroupKeys.getGarbageTimestamp(key) <= horizon
+              && deletes.getSizeBytes() < MAX_STEP_BYTES;
+          key = cursor.next()) {
+        // mutation feed-erase-change-rows: replace statement with `deletes.clear();`
+        deletes.addDelete(Table.METADATA, key);
+        changeKey = key;
+      }
       return deletes;
     }
 

@@ -2,8 +2,10 @@ package io.cedarleaf.tx.storage.mvcc;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
@@ -22,6 +24,7 @@ record GroupKeys(int group) {
   private static final int TOMBSTONE_LIST = 6 << 24;
   private static final int ABORT_INDEX = 7 << 24;
   private static final int LOST_VALUE = 8 << 24;
+  static final int CHANGE_ROW = 21 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
   /** Returns the lower bound of the group's rows in every table. */
@@ -108,6 +111,25 @@ record GroupKeys(int group) {
     return IndexedAbort.newBuilder()
         .setTimestamp(buffer.getLong())
         .setId(TransactionIds.createId(buffer.getLong(), buffer.getLong()));
+  }
+
+  /** {@link RowKeyEncoder#encodeTimedKey} builds the same key without allocation. */
+  byte[] createChangeKey(EntryPosition position) {
+    TransactionId id = position.getTransactionId();
+    ByteBuffer buffer =
+        allocateKey(CHANGE_ROW, Long.BYTES + ID_BYTES).putLong(position.getCommitTimestamp());
+    return buffer.putLong(id.getHigh()).putLong(id.getLow()).array();
+  }
+
+  static EntryPosition decodeChangeKey(byte[] key) {
+    ByteBuffer buffer = ByteBuffer.wrap(key).position(Table.PREFIX_BYTES);
+    return EntryPositions.of(
+        buffer.getLong(), TransactionIds.createId(buffer.getLong(), buffer.getLong()), 0);
+  }
+
+  /** Returns the lower bound of the metadata rows whose type follows that of metadataKey. */
+  byte[] createNextTypeBound(byte[] metadataKey) {
+    return allocateKey((metadataKey[Integer.BYTES] + 1) << 24, 0).array();
   }
 
   byte[] createLostValueKey(byte[] dataKey) {

@@ -59,9 +59,11 @@ final class SliceDigester {
   }
 
   private void addPlainRows(Table table, Cursor cursor, byte[] firstKey) {
-    for (byte[] row = cursor.seek(firstKey); row != null; row = cursor.next()) {
-      if ((table != Table.METADATA || GroupKeys.isReplicated(row)) && !addRow(table, cursor, row)) {
-        return;
+    for (byte[] row = cursor.seek(firstKey); row != null; ) {
+      if (table == Table.METADATA && !GroupKeys.isReplicated(row)) {
+        row = cursor.seek(keys.createNextTypeBound(row));
+      } else {
+        row = addRow(table, cursor, row) ? cursor.next() : null;
       }
     }
   }

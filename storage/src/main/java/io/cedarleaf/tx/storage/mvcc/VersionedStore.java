@@ -52,6 +52,7 @@ import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.shard.CachedRow;
 import io.cedarleaf.tx.storage.shard.PendingRanges;
 import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
+import io.cedarleaf.tx.storage.shard.ChangeRows;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ShardStore.MaskedKeys;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
@@ -383,6 +384,38 @@ final class VersionedStore implements ReplicaStore {
         keys.createEnd(),
         view -> new PageReader(keys, view, sizeBytes).readOutcomes(cursor),
         trackLoad(callback));
+  }
+
+  @Override
+  public void putChangeRow(
+      long timestamp, long idHigh, long idLow, DirectBuffer content, int length) {
+    rowKey.encodeTimedKey(GroupKeys.CHANGE_ROW, timestamp, idHigh, idLow);
+    store
+        .openWrites()
+        .addPut(Table.METADATA, rowKey.getArray(), rowKey.getLength(), content, 0, length);
+  }
+
+  @Override
+  public void loadChangeRows(
+      EntryPosition start, long maxTimestamp, int sizeBytes, Consumer<ChangeRows> callback) {
+    loadRange(
+        view -> new ChangeReader(keys, view).readRows(start, maxTimestamp, sizeBytes), callback);
+  }
+
+  @Override
+  public void loadWrittenValues(
+      List<ChangeRows.WrittenValue> values,
+      long heldBytes,
+      int timeoutMillis,
+      Consumer<Response> callback) {
+    loadChargedResult(
+        /* isPoint= */ false,
+        timeoutMillis,
+        (view, charge) -> {
+          charge.addBytes(heldBytes);
+          return new ChangeReader(keys, view).readValues(values, charge);
+        },
+        callback);
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,6 +177,30 @@ public interface ShardStore {
 
   /** Reads the next final records, in the unsigned order of their IDs. */
   void readOutcomePage(ByteString cursor, int sizeBytes, Consumer<BackupPage> callback);
+
+  /**
+   * Indexes a transaction's changes until garbage collection passes timestamp, which must be above
+   * its horizon. Row digests omit it. The content begins with {@link ChangeRows#VALUE_SIZE_BYTES}.
+   */
+  void putChangeRow(long timestamp, long idHigh, long idLow, DirectBuffer content, int length);
+
+  /**
+   * Loads the change rows from start up to maxTimestamp that fit in sizeBytes with their values. A
+   * row exactly at start always fits. A start with a step index excludes its own transaction.
+   */
+  void loadChangeRows(
+      EntryPosition start, long maxTimestamp, int sizeBytes, Consumer<ChangeRows> callback);
+
+  /**
+   * Loads the given values and log entries, also replaced ones. The response has a refusal, or a
+   * read_result with a record for each, of the kind VALUE unless it is lost or collected. The
+   * caller's heldBytes are charged with them.
+   */
+  void loadWrittenValues(
+      List<ChangeRows.WrittenValue> values,
+      long heldBytes,
+      int timeoutMillis,
+      Consumer<Response> callback);
 
   void putStagedStep(TransactionId id, int stepIndex, ByteString digest, Step step);
 

@@ -125,6 +125,23 @@ abstract class StoreContractTest {
   }
 
   @Test
+  @DetectsMutation(name = "feed-erase-change-rows", rule = "Garbage collection deletes the change rows up to the horizon.")
+  void collectsChangeRowsUpToTheHorizon() {
+    var content = new UnsafeBuffer(new byte[ChangeRows.VALUE_SIZE_BYTES]);
+    for (int timestamp = 10_000; timestamp > 0; timestamp--) {
+      store.putChangeRow(timestamp, -1, timestamp, content, content.capacity());
+    }
+    collectAllGarbage(9_998);
+
+    ChangeRows remaining =
+        environment.awaitResult(callback -> store.loadChangeRows(EntryPositions.START, 9_999, 1 << 20, callback));
+    assertThat(remaining.rows())
+        .extracting(ChangeRows.Row::position)
+        .containsExactly(EntryPositions.of(9_999, createId(-1, 9_999), 0));
+    assertThat(remaining.next()).isEqualTo(EntryPositions.of(10_000, createId(-1, 10_000), 0));
+  }
+
+  @Test
   void installsExportAtomicallyWithoutTouchingOtherGroups() throws IOException {
     var finalRecord = FinalRecord.newBuilder().setCommitTimestamp(9).build();
     var stateRow = new StateRow(127, copyFromUtf8("key"), copyFromUtf8("value"));

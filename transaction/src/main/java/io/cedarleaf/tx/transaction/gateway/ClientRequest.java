@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.wire.FeedRequests;
 import io.cedarleaf.tx.api.wire.KeyView;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.api.wire.StepView;
@@ -92,7 +93,10 @@ final class ClientRequest {
     this.messageChecksum = body instanceof Request message ? Protos.computeChecksum(message) : 0;
     this.shards = findShards(request, context.shardMap);
     this.sizeBytes = request.getBytes().getLength();
-    boolean isPage = type == Request.BodyCase.SCAN || type == Request.BodyCase.MAINTENANCE;
+    boolean isPage =
+        type == Request.BodyCase.SCAN
+            || type == Request.BodyCase.MAINTENANCE
+            || FeedRequests.isFeedRequest(type);
     this.cost =
         (isPage ? MAX_SMALL_COST : 1)
             + sizeBytes / BYTES_PER_COST_UNIT

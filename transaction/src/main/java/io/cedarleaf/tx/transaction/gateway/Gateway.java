@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.FeedRequests;
 import io.cedarleaf.tx.api.wire.RequestValidator;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
@@ -29,6 +30,7 @@ public final class Gateway {
   private final ReadSender readSender;
   private final Admission admission;
   private final WatchTable watches;
+  private final FeedGateway feeds;
   private final List<ClientRequest> requests = new ArrayList<>();
   private final ClientResponse reusedResponse = new ClientResponse();
 
@@ -42,6 +44,7 @@ public final class Gateway {
     this.timestampClient = timestampClient;
     this.readSender = new ReadSender(context, rpcClient, timestampClient);
     this.watches = new WatchTable(context, rpcClient, this);
+    this.feeds = new FeedGateway(context, rpcClient);
     this.admission = new Admission(context, rpcClient, this::startRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
@@ -98,6 +101,8 @@ public final class Gateway {
     }
     if (client.type == Request.BodyCase.READ) {
       new DistributedRead(readSender, client).start(timestampClient);
+    } else if (FeedRequests.isFeedRequest(client.type)) {
+      feeds.startRequest(client);
     } else {
       rpcClient.startCall(client.shards[0], new ForwardedCall(client));
     }

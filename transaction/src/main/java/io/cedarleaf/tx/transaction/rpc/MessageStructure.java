@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.rpc;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
@@ -12,6 +13,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.FeedCall;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.runtime.KeyListReader;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
@@ -146,11 +148,29 @@ public final class MessageStructure {
               call.getStage().getStagesCount() > 0
                   && call.getStage().getStagesList().stream()
                       .allMatch(stage -> isOperation(stage.getStep().getStep().getOperation()));
+          case FEED -> isFeedCall(call.getFeed());
           case BODY_NOT_SET -> false;
           default -> true;
         };
     checkArgument(isValid, "a call of type=%s has no valid body", call.getBodyCase());
     return buffer.capacity();
+  }
+
+  private static boolean isFeedCall(FeedCall call) {
+    return switch (call.getBodyCase()) {
+      case CREATE ->
+          !call.getName().isEmpty()
+              && call.getName().equals(call.getCreate().getName())
+              && call.getCreate().getPartCount() > 0
+              && call.getCreate().getPartCount() <= Limits.MAX_FEED_PART_COUNT;
+      case ACKNOWLEDGE ->
+          Integer.compareUnsigned(
+                  call.getAcknowledge().getPart(), call.getAcknowledge().getPartCount())
+              < 0;
+      case READ_CHANGES -> call.getReadChanges().getPartCount() > 0;
+      case READ_SNAPSHOT -> call.getReadSnapshot().getPartCount() > 0;
+      case DELETE, RESOLVE, BODY_NOT_SET -> true;
+    };
   }
 
   private static boolean isShardRequest(Request request) {
@@ -161,7 +181,7 @@ public final class MessageStructure {
       case GET_STATUS, ABORT, INSPECT, SCAN -> true;
       case MAINTENANCE ->
           request.getMaintenance().getBodyCase() != MaintenanceRequest.BodyCase.BODY_NOT_SET;
-      case COMMIT, READ, GET_CLUSTER_MAP, BODY_NOT_SET -> false;
+      default -> false;
     };
   }
 

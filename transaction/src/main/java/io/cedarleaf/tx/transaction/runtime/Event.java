@@ -49,6 +49,7 @@ public enum Event {
   TIMESTAMP_RELAYED("tick_relayed"),
   TIMESTAMP_RELAY_TIMED_OUT("tick_relay_timed_out"),
   TIMESTAMP_OFFSET_OVERFLOWED("tick_offset_overflowed"),
+  FEED_EXPIRED,
   CALL_RESENT,
   MALFORMED_RECORD_DROPPED,
   ALTERED_REQUEST_REFUSED,

@@ -31,6 +31,11 @@ public interface ReplicatedLog {
     return null;
   }
 
+  /** Returns whether a voter has too little disk space to retain history for a change feed. */
+  default boolean isRetentionSpaceLow() {
+    return false;
+  }
+
   /**
    * Runs callback, in a later task, once a majority has acknowledged this leader in a message
    * exchange that began after this call. Drops callback if leadership ends first.

@@ -5,22 +5,40 @@ import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.proto.RangeExpansion;
+import io.cedarleaf.tx.transaction.sbe.CommitCommandDecoder;
 
 /** Turns the effects of committed transactions into rows, on their home and on participants. */
 final class CommitApplier {
   private final ShardStore store;
   private final PendingRangeTable pendingRanges;
 
-  CommitApplier(ShardStore store, PendingRangeTable pendingRanges) {
-    this.store = store;
-    this.pendingRanges = pendingRanges;
+  
+  private final ChangeRecorder changeRecorder;
+
+  CommitApplier(ShardStore store, PendingRangeTable pendingRanges, ChangeRecorder changeRecorder) {
+this.store = store;
+this.pendingRanges = pendingRanges;
+    this.changeRecorder = changeRecorder;
   }
 
   /** Reads effects to their end. logPosition is that of the list's first byte, or 0. */
   void applyEffects(EffectList effects, long timestamp, long idHigh, long idLow, long logPosition) {
+    writeRows(effects, timestamp, idHigh, idLow, logPosition);
+    changeRecorder.recordResolution(effects, timestamp, idHigh, idLow);
+  }
+
+  /** Like applyEffects, for the effects of a commit record. */
+  void applyHomeEffects(EffectList effects, CommitCommandDecoder commit, long logPosition) {
+    writeRows(effects, commit.commitTimestamp(), commit.idHigh(), commit.idLow(), logPosition);
+    changeRecorder.recordCommit(effects, commit);
+  }
+
+  private void writeRows(
+      EffectList effects, long timestamp, long idHigh, long idLow, long logPosition) {
     while (effects.next()) {
       EncodedKey key = effects.getKey();
       long operand = effects.getOperand();
@@ -30,7 +48,12 @@ final class CommitApplier {
                 key, timestamp, effects.wrapValue(logPosition), effects.getPreviousKind(), operand);
         case TOMBSTONE -> applyDeletion(key, timestamp, effects.getPreviousKind());
         case DELETE_RANGE -> pendingRanges.addRange(effects.decodeRange(), timestamp);
-        case TRIM -> applyTrim(effects, timestamp, idHigh, idLow);
+        
+        case TRIM ->
+            store.putTrim(
+                key,
+                timestamp,
+                decodeTrimPosition(effects, timestamp, TransactionIds.createId(idHigh, idLow)));
         case DELTA -> store.putDelta(key, timestamp, idHigh, idLow, operand);
         case LOG_ENTRY ->
             store.putLogEntry(
@@ -63,13 +86,10 @@ final class CommitApplier {
     }
   }
 
-  private void applyTrim(EffectList effect, long timestamp, long idHigh, long idLow) {
+  static EntryPosition decodeTrimPosition(EffectList effect, long timestamp, TransactionId id) {
     EntryPosition position = effect.parseValue(EntryPosition.parser());
-    if (position.getCommitTimestamp() == 0) {
-      position =
-          EntryPositions.of(
-              timestamp, TransactionIds.createId(idHigh, idLow), position.getStepIndex());
-    }
-    store.putTrim(effect.getKey(), timestamp, position);
+    return position.getCommitTimestamp() == 0
+        ? EntryPositions.of(timestamp, id, position.getStepIndex())
+        : position;
   }
 }

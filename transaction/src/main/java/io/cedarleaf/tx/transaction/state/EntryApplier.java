@@ -131,12 +131,8 @@ public final class EntryApplier {
     }
     int effectsOffset = nextOffset - effectsLength;
     long effectsPosition = EffectList.advancePosition(logPosition, effectsOffset - offset);
-    state.commitApplier.applyEffects(
-        effects.wrap(buffer, effectsOffset, effectsLength),
-        commit.commitTimestamp(),
-        commit.idHigh(),
-        commit.idLow(),
-        effectsPosition);
+    state.commitApplier.applyHomeEffects(
+        effects.wrap(buffer, effectsOffset, effectsLength), commit, effectsPosition);
     return true;
   }
 }

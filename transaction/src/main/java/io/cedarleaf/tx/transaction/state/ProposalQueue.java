@@ -69,6 +69,11 @@ public final class ProposalQueue {
     sealed = true;
   }
 
+  /** Returns whether every proposed command has been applied. */
+  public boolean isEmpty() {
+    return proposers.isEmpty();
+  }
+
   /** Returns whether the queue is sealed and its last command has been applied. */
   public boolean isFinished() {
     return sealed && proposers.isEmpty();

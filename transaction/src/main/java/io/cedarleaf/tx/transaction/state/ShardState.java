@@ -42,12 +42,14 @@ public final class ShardState {
   public final MaintenanceTable maintenance;
   public final PendingRangeTable pendingRanges;
   public final AbortDetailTable abortDetails;
+  public final FeedTable feeds;
   final StagedStepBuffer stagedSteps;
   final ShardStore store;
   final CommitApplier commitApplier;
 
   private final List<StagingTable> tables = List.of(stagedIntents, openRecords);
   private final EntryApplier applier;
+  private final ChangeRecorder changeRecorder;
 
   /** Rows of format 1, which the next checkpoint replaces. */
   private final List<StateRow> convertedRows = new ArrayList<>();
@@ -65,7 +67,10 @@ public final class ShardState {
     this.pool = pool;
     this.applier = applier;
     this.pendingRanges = new PendingRangeTable(store);
-    this.commitApplier = new CommitApplier(store, pendingRanges);
+    
+    this.feeds = new FeedTable(store);
+    this.changeRecorder = new ChangeRecorder(store, feeds, () -> horizon);
+    this.commitApplier = new CommitApplier(store, pendingRanges, changeRecorder);
     this.validatedIntents = new IntentTable(store, pool, commitApplier);
     this.maintenance = new MaintenanceTable(store);
     this.abortDetails = new AbortDetailTable(store, maintenance);
@@ -187,11 +192,15 @@ public final class ShardState {
       case PIN -> maintenance.applyPin(command.getPin(), horizon);
       case RESTORE -> {
         long restoreHorizon = maintenance.applyRestore(command.getRestore());
+        if (restoreHorizon != 0) {
+          feeds.expireFeeds("the cluster was restored from a backup");
+        }
         horizon = Math.max(horizon, restoreHorizon);
         // mutation condition-restore: replace `restoreHorizon` with `0`
         tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
       }
       case EXPAND_RANGE -> commitApplier.applyExpansion(command.getExpandRange());
+case FEED -> feeds.applyCommand(command.getFeed(), Math.max(horizon, newestCommitTimestamp));
       case ADOPT_LOSS -> applyLoss(command.getAdoptLoss());
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
@@ -209,6 +218,8 @@ public final class ShardState {
 
   private void applyLoss(LossAdoption loss) {
     lossTerm = loss.getLossTerm();
+    // mutation feed-data-loss: delete statement
+    feeds.expireFeeds("a recovery may have lost commits that the feed has delivered");
     // mutation loss-pins: delete statement
     maintenance.removePins();
     // mutation loss-outcome-horizon: delete statement
@@ -218,7 +229,8 @@ public final class ShardState {
   }
 
   private void advanceHorizons(long proposedHorizon, long conditionSnapshot) {
-    horizon = Math.max(horizon, maintenance.limitHorizon(proposedHorizon));
+    // mutation feed-horizon: replace `feeds.limitHorizon` with `Long.valueOf`
+    horizon = Math.max(horizon, feeds.limitHorizon(maintenance.limitHorizon(proposedHorizon)));
     // mutation condition-registration: replace `Math.min(horizon, conditionSnapshot)` with
     // `horizon`
     tombstoneHorizon = Math.max(tombstoneHorizon, Math.min(horizon, conditionSnapshot));
@@ -265,6 +277,7 @@ public final class ShardState {
 
   private void applyAbort(Finish abort) {
     store.putFinalRecord(abort.getId(), abort.getFinalRecord());
+    changeRecorder.recordAbort(abort.getId(), abort.getFinalRecord());
     if (abort.getDetailsTimestamp() != 0) {
       store.indexAbort(abort.getDetailsTimestamp(), abort.getId());
     }
@@ -317,6 +330,7 @@ public final class ShardState {
     abortDetails.writeCheckpoint();
     // mutation range-checkpoint: delete statement
     pendingRanges.writeCheckpoint();
+    feeds.writeCheckpoint();
     writeTimestamp(HORIZON_KEY, horizon);
     // mutation condition-checkpoint: replace `tombstoneHorizon` with `horizon`
     writeTimestamp(TOMBSTONE_HORIZON_KEY, tombstoneHorizon);
@@ -340,6 +354,7 @@ public final class ShardState {
     maintenance.restore(rows);
     abortDetails.restore(rows);
     pendingRanges.restore(rows);
+    feeds.restore(rows);
     horizon = findTimestamp(rows, HORIZON_KEY, 0);
     // A store of format 3 has no such row, and has removed tombstones up to its horizon.
     // mutation condition-previous-checkpoint: replace `horizon` with `0`

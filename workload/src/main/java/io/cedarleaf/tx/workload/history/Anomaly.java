@@ -30,6 +30,9 @@ public enum Anomaly {
   WRONG_DEDUPLICATION,
   /** An abort whose reason no committed state or request explains. */
   FALSE_ABORT,
+  /** A page of a change feed differs from the commits or the snapshot between its positions. */
+  WRONG_FEED_PAGE,
+
   /** A response that does not fit its request. */
   MALFORMED_RESPONSE
 }

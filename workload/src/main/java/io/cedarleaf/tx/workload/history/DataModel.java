@@ -57,6 +57,18 @@ final class DataModel {
     return getItems(key.getPartition()).getOrDefault(key.getItem(), unwrittenTimeline);
   }
 
+  boolean hasPartition(String partition) {
+    return partitions.containsKey(partition);
+  }
+
+  /** Returns the written keys. */
+  Stream<Key> streamKeys() {
+    return partitions.entrySet().stream()
+        .flatMap(
+            entry ->
+                entry.getValue().keySet().stream().map(item -> Steps.key(entry.getKey(), item)));
+  }
+
   /** Returns the written items in range, in order. */
   Stream<Map.Entry<String, KeyTimeline>> getRange(ItemRange range) {
     return getItems(range.partition()).tailMap(range.prefix(), true).entrySet().stream()

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.FeedRequests;
 import io.cedarleaf.tx.workload.history.TransactionTrace.Body;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class HistoryChecker {
   private final DataModel model = new DataModel();
   private final RealTimeOrder order;
   private final ReadChecker readChecker;
+  private final FeedChecker feedChecker;
   private final Map<UUID, TransactionTrace> transactions = new LinkedHashMap<>();
   private final List<Commit> commits = new ArrayList<>();
   private final List<Abort> aborts = new ArrayList<>();
@@ -43,6 +45,7 @@ public final class HistoryChecker {
   private HistoryChecker(int historyCount, Duration clockTolerance) {
     order = new RealTimeOrder(historyCount, clockTolerance.toNanos());
     readChecker = new ReadChecker(model, order, findings);
+    feedChecker = new FeedChecker(model, order, findings, transactions);
   }
 
   public static CheckResult checkHistory(History history) {
@@ -67,12 +70,14 @@ public final class HistoryChecker {
     commits.forEach(
         commit -> commitChecker.applyWrites(commit.transaction, commit.body.getSteps()));
     commits.forEach(commit -> commitChecker.checkCommit(commit.transaction, commit.body));
+    commits.forEach(commit -> feedChecker.addCommit(commit.transaction, commit.body));
     var abortChecker = new AbortChecker(model, order, findings);
     aborts.forEach(abort -> abortChecker.checkAbort(abort.transaction, abort.bodies));
     for (int index = 0; index < histories.size(); index++) {
       int historyIndex = index;
       histories.get(index).forEachCall(call -> checkRead(historyIndex, call));
     }
+    feedChecker.checkCompleteness();
     return new CheckResult(
         callCount,
         commits.size(),
@@ -104,6 +109,8 @@ public final class HistoryChecker {
           order.addAcknowledgment(historyIndex, call.endNanos(), snapshot, "a read");
         }
       }
+      case CREATE_FEED -> feedChecker.addCreation(call);
+      case DELETE_FEED, LIST_FEEDS, READ_FEED, ACKNOWLEDGE_FEED -> {}
       case GET_CLUSTER_MAP, MAINTENANCE, BODY_NOT_SET -> {}
     }
   }
@@ -129,6 +136,7 @@ public final class HistoryChecker {
       commits.add(new Commit(timestamp, transaction, bodies.getFirst()));
     } else if (!bodies.isEmpty()) {
       unresolvedIds.add(transaction.getId());
+      feedChecker.addUnresolvedId(transaction.getId());
       long bound = order.getTimestampBound(transaction.getSendNanos());
       bodies.stream()
           .flatMap(body -> body.getSteps().stream())
@@ -138,6 +146,7 @@ public final class HistoryChecker {
   }
 
   private void checkRead(int historyIndex, Call call) {
+    feedChecker.checkCall(call);
     if (call.response().hasReadResult() && isExpectedResponse(call.request(), call.response())) {
       readCount++;
       readChecker.checkRead(historyIndex, call);
@@ -151,6 +160,8 @@ public final class HistoryChecker {
       case OUTCOME -> !isRead || response.getOutcome().getStatus() == TransactionStatus.UNKNOWN;
       case DIGEST -> request.hasStage();
       case READ_RESULT -> isRead;
+      case FEED_LIST -> FeedRequests.isFeedRequest(request.getBodyCase()) && !request.hasReadFeed();
+      case FEED_PAGE -> request.hasReadFeed();
       case CLUSTER_MAP -> request.hasGetClusterMap();
       case MAINTENANCE_STATE, BACKUP_PAGE -> request.hasMaintenance();
     };

@@ -58,6 +58,7 @@ final class TransactionTrace {
   private @Nullable StagedSteps stagedSteps;
   private int historyIndex;
   private boolean abortRequested;
+  private long firstCallNanos = Call.UNANSWERED;
   private Outcome outcome = Outcome.getDefaultInstance();
   private long acknowledgmentNanos = Call.UNANSWERED;
 
@@ -93,6 +94,10 @@ final class TransactionTrace {
     return bodies.stream().mapToLong(Body::getSendNanos).min().orElse(Call.UNANSWERED);
   }
 
+  long getFirstCallNanos() {
+    return firstCallNanos;
+  }
+
   boolean isAbortRequested() {
     return abortRequested;
   }
@@ -107,6 +112,7 @@ final class TransactionTrace {
     if (callHistoryIndex != historyIndex) {
       historyIndex = RealTimeOrder.ANY_HISTORY;
     }
+    firstCallNanos = Math.min(firstCallNanos, call.startNanos());
     abortRequested |= call.request().hasAbort() || call.request().hasGetStatus();
     Response response = call.response();
     TransactionStatus status = response.getOutcome().getStatus();

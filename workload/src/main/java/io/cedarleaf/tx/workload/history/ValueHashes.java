@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.workload.history;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.FeedPage;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.Request;
@@ -41,6 +43,16 @@ final class ValueHashes {
   }
 
   static Response hashValues(Response response) {
+    if (response.hasFeedPage()) {
+      FeedPage.Builder page = response.getFeedPage().toBuilder().clearRecords();
+      response.getFeedPage().getRecordsList().forEach(row -> page.addRecords(hashValues(row)));
+      for (FeedTransaction.Builder transaction : page.getTransactionsBuilderList()) {
+        transaction
+            .getChangesBuilderList()
+            .forEach(change -> change.setValue(hashValue(change.getValue())));
+      }
+      return response.toBuilder().setFeedPage(page).build();
+    }
     if (response.hasReadResult()) {
       var result = response.getReadResult().toBuilder().clearRecords();
       response.getReadResult().getRecordsList().forEach(row -> result.addRecords(hashValues(row)));

@@ -20,6 +20,9 @@ public final class DiskSpaceMonitor {
   /** Below this many reserves, the log's measurement of each second is too old. */
   private static final int FREQUENT_RESERVE_COUNT = 8;
 
+  /** Leaves one reserve for the writes that arrive while the released history is collected. */
+  private static final int RETENTION_RESERVE_COUNT = 2;
+
   /** Heartbeats, votes and the entries of an idle group are smaller. */
   // mutation disk-full-catch-up: replace `4 << 10` with `1 << 30`
   private static final int MAX_EXHAUSTED_RECORD_BYTES = 4 << 10;
@@ -58,6 +61,11 @@ public final class DiskSpaceMonitor {
   /** Returns false before the first measurement, and for an unknown capacity. */
   public boolean hasCapacityLimit() {
     return hasCapacityLimit;
+  }
+
+  /** Returns whether a change feed must not keep garbage from being collected. */
+  public boolean isRetentionSpaceLow() {
+    return reserveBytes > 0 && lastAvailableBytes < RETENTION_RESERVE_COUNT * reserveBytes;
   }
 
   public long getReserveBytes() {

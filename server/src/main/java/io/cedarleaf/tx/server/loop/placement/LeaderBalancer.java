@@ -151,6 +151,7 @@ public final class LeaderBalancer implements LoopComponent {
             .setGroup(replica.getGroup())
             .setIndex(replica.getCompletedIndex())
             .setDiskSpace(disk.getSpaceMonitor().getSpace())
+            .setRetentionSpaceLow(disk.getSpaceMonitor().isRetentionSpaceLow())
             .setDiskBlocked(isDiskBlocked)
             .setOnlyLoadsBlocked(disk.areOnlyLoadsBlocked())
             .setAcceptsLeadership(

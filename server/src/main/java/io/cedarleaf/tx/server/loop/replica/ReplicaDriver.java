@@ -279,6 +279,14 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     return diskShortage;
   }
 
+  @Override
+  public boolean isRetentionSpaceLow() {
+    return disk.getSpaceMonitor().isRetentionSpaceLow()
+        || getVoterIds().stream()
+            .filter(nodeId -> peerReports.hasCurrentReport(nodeId, context.getNowNanos()))
+            .anyMatch(nodeId -> peerReports.getReport(nodeId).getRetentionSpaceLow());
+  }
+
   /** See {@code DiskSpaceMonitor.acceptsRecord} and {@link EntryMemory#acceptsRecord}. */
   public boolean acceptsRecord(int sizeBytes) {
     return disk.getSpaceMonitor().acceptsRecord(sizeBytes) && fitsInMemory(sizeBytes);

@@ -21,9 +21,14 @@ public final class RandomRun {
 
   private static final long STOP_POLL_NANOS = 200_000_000;
 
-  private RandomRun() {}
+  private static final Duration MAX_FEED_PAUSE = Duration.ofSeconds(1);
 
-  /** Blocks until the load and the final phase have ended, and returns their history. */
+private RandomRun() {}
+
+  /**
+   * Blocks until the load and the final phase have ended, and returns their history. It includes a
+   * change feed, so the checker needs the history of every other load on the cluster too.
+   */
   public static History recordHistory(
       ClientOptions clientOptions,
       RandomWorkload.Options options,
@@ -31,11 +36,11 @@ public final class RandomRun {
       Path historyFile)
       throws IOException {
     return recordHistory(
-        clientOptions, options, duration, historyFile, /* onAllShards= */ false, () -> false);
+        clientOptions, options, duration, historyFile, /* onAllShards= */ false, /* readsFeed= */ true, () -> false);
   }
 
   /**
-   * Like the other overload, but also ends the load once isStopped returns true.
+   * Like the other overload, but without a feed. Also ends the load once isStopped returns true.
    *
    * @param onAllShards adds keys on every shard, and many on that of the load's hot counter
    */
@@ -47,6 +52,18 @@ public final class RandomRun {
       boolean onAllShards,
       BooleanSupplier isStopped)
       throws IOException {
+    return recordHistory(clientOptions, options, duration, historyFile, onAllShards, /* readsFeed= */ false, isStopped);
+  }
+
+  private static History recordHistory(
+      ClientOptions clientOptions,
+      RandomWorkload.Options options,
+      Duration duration,
+      Path historyFile,
+      boolean onAllShards,
+      boolean readsFeed,
+      BooleanSupplier isStopped)
+      throws IOException {
     History history = History.ofFile(historyFile);
     try (var clients = new RecordedClients(clientOptions, CLIENT_COUNT, historyFile)) {
       // The workload tolerates an unreachable cluster, so a wrong address has to fail here.
@@ -56,12 +73,25 @@ public final class RandomRun {
       pollForStop(clients, isStopped, workload);
       clients.schedule(duration.toNanos(), workload::stop);
       CompletableFuture<Void> load = workload.start();
+      if (readsFeed) {
+        load = readFeedDuring(load, clients, options.seed(), duration);
+      }
       // After a failure, the checker still needs the outcomes to find a counterexample.
       load.handle((_, _) -> history).join();
       clients.completeHistory(history);
       load.join();
     }
     return history;
+  }
+
+  /** Creates a feed after a tenth of duration, so that its snapshot has records. */
+  private static CompletableFuture<Void> readFeedDuring(
+      CompletableFuture<Void> load, RecordedClients clients, long seed, Duration duration) {
+    var feed = new FeedWorkload(clients.getClients().getFirst(), clients, "random", seed, MAX_FEED_PAUSE, Limits.MAX_FEED_PAGE_BYTES);
+    return CompletableFuture.allOf(
+        load,
+        AsyncLoops.createDelay(clients, duration.toNanos() / 10).thenCompose(_ -> feed.start()),
+        load.handle((_, _) -> feed).thenCompose(FeedWorkload::stop));
   }
 
   /** Returns one partition for each shard. That of the hot counter is a fifth of the list. */

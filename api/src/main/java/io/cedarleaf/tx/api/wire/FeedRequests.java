@@ -1,0 +1,82 @@
+package io.cedarleaf.tx.api.wire;
+
+import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
+import static io.cedarleaf.tx.api.Limits.checkLimit;
+import static io.cedarleaf.tx.api.wire.RequestValidator.checkKnownFields;
+import static java.lang.Integer.toUnsignedLong;
+
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.Request;
+import java.util.regex.Pattern;
+
+/** Validates and routes the requests that concern change feeds. */
+public final class FeedRequests {
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  /** The characters of a position that hold its format and its part. */
+  private static final int POSITION_PREFIX_LENGTH = 6;
+
+  private FeedRequests() {}
+
+  public static boolean isFeedRequest(Request.BodyCase type) {
+    return switch (type) {
+      case CREATE_FEED, DELETE_FEED, LIST_FEEDS, READ_FEED, ACKNOWLEDGE_FEED -> true;
+      default -> false;
+    };
+  }
+
+  /** Any node can serve request. This slot keeps a consumer on one node, and spreads consumers. */
+  public static int getSlot(Request request) {
+    ReadFeedRequest read = request.getReadFeed();
+    String position = read.getPosition();
+    return Sharding.getSlot(
+        read.getName()
+            + position.substring(0, Math.min(position.length(), POSITION_PREFIX_LENGTH)));
+  }
+
+  static void validateRequest(Request request) {
+    if (request.hasCreateFeed()) {
+      validateCreation(request.getCreateFeed());
+    } else if (request.hasDeleteFeed()) {
+      checkKnownFields("delete_feed", request.getDeleteFeed());
+      validateName(request.getDeleteFeed().getName());
+    } else if (request.hasReadFeed()) {
+      ReadFeedRequest read = request.getReadFeed();
+      checkKnownFields("read_feed", read);
+      validateName(read.getName());
+      checkLimit("part", toUnsignedLong(read.getPart()), Limits.MAX_FEED_PART_COUNT - 1);
+      checkLimit("size_bytes", toUnsignedLong(read.getSizeBytes()), Limits.MAX_FEED_PAGE_BYTES);
+    } else if (request.hasAcknowledgeFeed()) {
+      checkKnownFields("acknowledge_feed", request.getAcknowledgeFeed());
+      validateName(request.getAcknowledgeFeed().getName());
+      RequestValidator.checkPresent(
+          "position", !request.getAcknowledgeFeed().getPosition().isEmpty());
+    } else {
+      checkKnownFields("list_feeds", request.getListFeeds());
+    }
+  }
+
+  private static void validateCreation(CreateFeedRequest creation) {
+    checkKnownFields("create_feed", creation);
+    validateName(creation.getName());
+    checkLimit("part_count", toUnsignedLong(creation.getPartCount()), Limits.MAX_FEED_PART_COUNT);
+    long lagSeconds = toUnsignedLong(creation.getMaxLagSeconds());
+    checkLimit("max_lag_seconds", lagSeconds, Limits.MAX_FEED_LAG_SECONDS);
+    if (lagSeconds != 0 && lagSeconds < Limits.MIN_FEED_LAG_SECONDS) {
+      throw createInvalid(
+          "max_lag_seconds is %d; the minimum is %d"
+              .formatted(lagSeconds, Limits.MIN_FEED_LAG_SECONDS));
+    }
+  }
+
+  private static void validateName(String name) {
+    if (!NAME_PATTERN.matcher(name).matches()) {
+      throw createInvalid(
+          "name is \"%.80s\"; expected 1 to 64 ASCII letters, digits, \".\", \"_\" or \"-\", starting with a letter or a digit"
+              .formatted(name));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.cedarleaf.tx.client;
+
+import io.cedarleaf.tx.api.proto.AcknowledgeFeedRequest;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.DeleteFeedRequest;
+import io.cedarleaf.tx.api.proto.Feed;
+import io.cedarleaf.tx.api.proto.FeedPage;
+import io.cedarleaf.tx.api.proto.ListFeedsRequest;
+import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The operations on change feeds. Each is safe to repeat. An unknown feed fails with an {@link
+ * InvalidRequestException} whose code is FEED_NOT_FOUND.
+ */
+public final class FeedClient {
+  private static final long POLL_INTERVAL_NANOS = 100_000_000;
+  private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = 5_000_000_000L;
+
+  private final CedartxClient client;
+
+  FeedClient(CedartxClient client) {
+    this.client = client;
+  }
+
+  /** Creates a feed, or returns the one that exists with the same options. */
+  public CompletableFuture<Feed> create(CreateFeedRequest options) {
+    return executeOrThrow(Request.newBuilder().setCreateFeed(options))
+        .thenApply(response -> response.getFeedList().getFeeds(0));
+  }
+
+  public CompletableFuture<List<Feed>> list() {
+    return executeOrThrow(Request.newBuilder().setListFeeds(ListFeedsRequest.getDefaultInstance()))
+        .thenApply(response -> response.getFeedList().getFeedsList());
+  }
+
+  /** Succeeds also if the feed does not exist. */
+  public CompletableFuture<Void> delete(String name) {
+    return executeOrThrow(
+            Request.newBuilder().setDeleteFeed(DeleteFeedRequest.newBuilder().setName(name)))
+        .thenAccept(response -> {});
+  }
+
+  /** Returns one page, which may be empty, or fails with a {@link FeedExpiredException}. */
+  public CompletableFuture<FeedPage> read(ReadFeedRequest request) {
+    return executeOrThrow(Request.newBuilder().setReadFeed(request))
+        .thenApply(Response::getFeedPage);
+  }
+
+  /** Releases the changes before position, which the consumer must have stored. */
+  public CompletableFuture<Feed> acknowledge(String name, String position) {
+    return executeOrThrow(Request.newBuilder().setAcknowledgeFeed(AcknowledgeFeedRequest.newBuilder().setName(name).setPosition(position)))
+        .thenApply(response -> response.getFeedList().getFeeds(0));
+  }
+
+  /**
+   * Returns a reader that starts at the position of request.
+   *
+   * @param acknowledges whether the reader acknowledges its pages, which needs the write right
+   */
+  public FeedReader openReader(ReadFeedRequest request, boolean acknowledges) {
+    return new FeedReader(request, acknowledges);
+  }
+
+  private CompletableFuture<Response> executeOrThrow(Request.Builder request) {
+    return client.execute(request.build()).thenApply(Responses::requireAccepted);
+  }
+
+  /** Reads the consecutive pages of one part of a feed, one call at a time. */
+  public final class FeedReader {
+    private final ReadFeedRequest.Builder request;
+    private final boolean acknowledges;
+private boolean isCaughtUp;
+    private long nextAcknowledgmentNanos;
+
+    private FeedReader(ReadFeedRequest request, boolean acknowledges) {
+this.acknowledges = acknowledges;
+      this.request = request.toBuilder();
+      nextAcknowledgmentNanos = getNowNanos();
+    }
+
+    /**
+     * Returns the next page, after a pause if the previous one was caught up. The call declares that
+     * all earlier pages are processed and their position is stored, and acknowledges that every few
+     * seconds. After a failure, the next call continues from the same position.
+     */
+    public CompletableFuture<FeedPage> readPage() {
+      var pause = new CompletableFuture<Boolean>();
+      client.getScheduler().schedule(isCaughtUp ? POLL_INTERVAL_NANOS : 0, () -> pause.complete(true));
+      return pause
+          .thenCompose(paused -> acknowledgeIfDue())
+          .thenCompose(acknowledged -> read(request.build()))
+          .thenApply(
+              page -> {
+                request.setPosition(page.getPosition());
+                isCaughtUp = page.getCaughtUp();
+                return page;
+              });
+    }
+
+    private CompletableFuture<?> acknowledgeIfDue() {
+      if (!acknowledges || request.getPosition().isEmpty() || getNowNanos() - nextAcknowledgmentNanos < 0) {
+        return CompletableFuture.completedFuture(false);
+      }
+      return acknowledge(request.getName(), request.getPosition())
+          .whenComplete((feed, failure) -> nextAcknowledgmentNanos = getNowNanos() + ACKNOWLEDGMENT_INTERVAL_NANOS);
+    }
+
+    private long getNowNanos() {
+      return client.getEnvironment().clock().getNanoTime();
+    }
+  }
+}

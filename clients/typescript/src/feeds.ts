@@ -1,0 +1,96 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Dispatcher } from "./dispatcher.js";
+import { CedartxError, RefusalError } from "./errors.js";
+import type { Feed, FeedOptions, FeedPage, FeedReadOptions } from "./feed-types.js";
+import { normalizeOptions } from "./options.js";
+
+const POLL_INTERVAL_MILLIS = 100;
+const ACKNOWLEDGMENT_INTERVAL_MILLIS = 5000;
+
+/** The operations on change feeds. Each is safe to repeat. */
+export class FeedClient {
+  readonly #dispatcher: Dispatcher;
+
+  constructor(dispatcher: Dispatcher) {
+    this.#dispatcher = dispatcher;
+  }
+
+  /** Creates a feed, or returns the one that exists with the same options. */
+  async create(name: string, options: FeedOptions = {}): Promise<Feed> {
+    return getOnlyFeed(await this.#post(name, "create", options));
+  }
+
+  async list(): Promise<Feed[]> {
+    const request = { method: "GET", path: "/v1/feeds" } as const;
+    return (await this.#dispatcher.executeRequest<{ feeds: Feed[] }>(request)).feeds;
+  }
+
+  /** Succeeds also if the feed does not exist. */
+  async delete(name: string): Promise<void> {
+    await this.#post(name, "delete", {});
+  }
+
+  /** Returns one page, which may be empty. Throws FEED_EXPIRED if its changes are gone. */
+  async read(name: string, options: FeedReadOptions = {}): Promise<FeedPage> {
+    return this.#post(name, "read", options);
+  }
+
+  /** Releases the changes before position, which the consumer must have stored. */
+  async acknowledge(name: string, position: string): Promise<Feed> {
+    return getOnlyFeed(await this.#post(name, "acknowledge", { position }));
+  }
+
+  /**
+   * Yields every page, also empty ones, and after the first waits through outages and overload.
+   * Asking for the next page declares the previous one processed and its position stored. Unless
+   * acknowledge is false, that is acknowledged every few seconds, which needs the write right.
+   */
+  async *consume(
+    name: string,
+    { acknowledge = true, ...options }: FeedReadOptions & { acknowledge?: boolean } = {},
+  ): AsyncGenerator<FeedPage, never> {
+    let page = await this.read(name, options);
+    let nextAcknowledgmentMillis = 0;
+    for (;;) {
+      const { position, caught_up } = page;
+      yield page;
+      if (caught_up) await sleep(POLL_INTERVAL_MILLIS);
+      page = await repeatUntilAvailable(async () => {
+        if (acknowledge && performance.now() >= nextAcknowledgmentMillis) {
+          await this.acknowledge(name, position).finally(() => {
+            nextAcknowledgmentMillis = performance.now() + ACKNOWLEDGMENT_INTERVAL_MILLIS;
+          });
+        }
+        return this.read(name, { ...options, position });
+      });
+    }
+  }
+
+  async #post<Reply>(name: string, action: string, body: object): Promise<Reply> {
+    // A URL would drop such a path segment.
+    if (/^\.*$/.test(name))
+      throw new RefusalError("INVALID_ARGUMENT", `name is "${name}"; expected the name of a feed`);
+    return this.#dispatcher.executeRequest({
+      method: "POST",
+      path: `/v1/feeds/${encodeURIComponent(name)}/${action}`,
+      body: normalizeOptions(body),
+    });
+  }
+}
+
+function getOnlyFeed({ feeds: [feed] }: { feeds: Feed[] }): Feed {
+  if (!feed) throw new CedartxError("the reply has no feed");
+  return feed;
+}
+
+async function repeatUntilAvailable(readPage: () => Promise<FeedPage>): Promise<FeedPage> {
+  for (;;) {
+    try {
+      return await readPage();
+    } catch (error) {
+      if (!(error instanceof RefusalError && ["UNAVAILABLE", "OVERLOADED"].includes(error.code)))
+        throw error;
+      await sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+# Change feed
+
+## Problem
+
+A search index needed a hand-made outbox: a log that every writer appends to. It missed the writers that did not know of it, such as `import` and the commands. A backup could only return to its snapshot, which was usually the last night. Both need one thing: every commit, once, in order, from a position that can be stored.
+
+## Where the changes come from
+
+| Option | Why not |
+|---|---|
+| The Raft log | A replica that installs a snapshot lacks it, and compaction would have to wait for consumers. Log indexes repeat after a recovery, and say nothing about commit order, since resolutions are lazy |
+| A second copy of each write in a feed table | A note is 2 KiB of a save's 3.7 KB per replica, and the store goes to some length to write it once |
+| Scanning the data for newer versions | Reads all keys for each page, and folds destroy a counter's deltas |
+| **An index by commit timestamp, without values** | Chosen. One small row per transaction and shard. The feed holds the garbage collection horizon, so the values stay where they are |
+
+The first plan had a new column family. The rows went into the metadata family instead: garbage lists already live there with the same first-in, first-out pattern, exports and deletions of a group cover it, and a cluster without feeds gets no fourth memtable. The digest skipped unreplicated metadata rows one by one without counting them, which would have made a slice unbounded behind a lagging feed. It now seeks past each such type.
+
+## Who merges
+
+The first plan merged the shards in each client. That is two implementations, leaves HTTP users with one request per shard, and puts the shard count into every position. The receiving node merges instead, which costs one more hop for the values. A position is then one timestamp and ID.
+
+A stateless merge wastes work: everything above the slowest shard's end is thrown away, and read again for the next page. Two measures bound that.
+
+- A read has two rounds. The first only asks for resolved timestamps, and the second loads up to the lowest. Shards without newer changes are left out of the second, so polling an idle cluster reads no store.
+- For a consumer that is behind, the node remembers how many timestamps filled the last page, and asks for no more. This is only a hint in memory.
+
+A shard includes a transaction above its size limit only if that is exactly at the start position. Otherwise 60 shards could each return 32 MiB for one page.
+
+## The resolved timestamp
+
+It must be below proposed commit records and aborts too. Those without home steps claim no key, so the claim table does not show them. Tracking them would put work on the save path. The leader instead proposes a read ceiling and waits for it: everything earlier is then applied, and later leaders commit above it. With no proposal pending it only confirms its leadership, so an idle cluster writes nothing for a poll.
+
+## Smaller decisions
+
+- **The start needs no second round.** Each shard starts above what it has seen, and the feed's start is the maximum. A repeated creation returns the same value, and any mix of interrupted creations and deletions can only give `FEED_EXPIRED`.
+- **Every shard stores every part's position.** Storing only its own parts would save acknowledgments, but tie the state to the shard's slots.
+- **The snapshot is the first pages of the feed,** not a separate pin. There is no second lifetime to renew, and no way to join the two wrongly.
+- **Acknowledging needs the write right.** A read token could otherwise release the history of another consumer, such as the backup.
+- **No long polling.** A waiting request would hold admission credits, and count as late. Clients pause for 100 ms instead.

@@ -1,0 +1,41 @@
+package io.cedarleaf.tx.simulation;
+
+/** A feed without a consumer, on a shard whose follower has a small disk. */
+class DeadConsumerTest extends ScriptedTest {
+  private static final ByteString VALUE = ByteString.copyFrom(new byte[20_000]);
+
+  @Test
+  void feedExpiresBeforeAFollowersDiskRefusesSaves() {
+    startCluster(3, 1);
+    cluster.waitFor(client.getFeeds().create(CreateFeedRequest.newBuilder().setName("dead").build()));
+    long firstTimestamp = overwriteNote();
+    cluster.runFor(cluster.getConfig().options().transactions().snapshotLifetime().multipliedBy(2));
+    overwriteNote();
+    assertThat(readAt(firstTimestamp).hasReadResult()).isTrue();
+    assertThat(getFeed().getState()).isEqualTo(FeedState.FEED_STATE_ACTIVE);
+
+    // The reserve is a tenth of this disk.
+    FullDiskTest.setAvailablePercent(cluster.getNode(2), 18);
+    cluster.runFor(SECOND.multipliedBy(5));
+
+    overwriteNote();
+    assertThat(getFeed().getExpiryReason()).contains("disk");
+    assertThat(readAt(firstTimestamp).getRefusal().getCode()).isEqualTo(RefusalCode.SNAPSHOT_EXPIRED);
+    Request read = Request.newBuilder().setReadFeed(ReadFeedRequest.newBuilder().setName("dead")).build();
+    assertThat(execute(read).getRefusal().getCode()).isEqualTo(RefusalCode.FEED_EXPIRED);
+  }
+
+  private long overwriteNote() {
+    Response response = execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY)));
+    assertCommitted(response);
+    return response.getOutcome().getCommitTimestamp();
+  }
+
+  private Response readAt(long snapshot) {
+    return execute(Request.newBuilder().setRead(ReadRequest.newBuilder().addKeys(getKey(0, "note")).setSnapshot(snapshot)).build());
+  }
+
+  private Feed getFeed() {
+    return cluster.waitFor(client.getFeeds().list()).getFirst();
+  }
+}

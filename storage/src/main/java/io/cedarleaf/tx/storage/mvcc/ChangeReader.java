@@ -1,0 +1,75 @@
+package io.cedarleaf.tx.storage.mvcc;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.key.RecordKey;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.LostValueException;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.shard.ChangeRows;
+import io.cedarleaf.tx.storage.shard.ChangeRows.WrittenValue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the change rows of one group and their values, on a background thread. */
+record ChangeReader(GroupKeys keys, View view) {
+  /** The ID, timestamp and position of a transaction in a page. */
+  private static final int ROW_OVERHEAD_BYTES = 100;
+
+  ChangeRows readRows(EntryPosition start, long maxTimestamp, int sizeBytes) {
+    var rows = new ArrayList<ChangeRows.Row>();
+    Cursor cursor = view.getCursor(Table.METADATA);
+    long remainingBytes = sizeBytes;
+    for (byte[] key = cursor.seek(keys.createChangeKey(start)); key != null; key = cursor.next()) {
+      EntryPosition position = GroupKeys.decodeChangeKey(key);
+      int order = EntryPositions.ORDER.compare(position, start);
+      if (order < 0) {
+        continue;
+      }
+      byte[] content = cursor.getValue();
+      remainingBytes -= ROW_OVERHEAD_BYTES + content.length + Ints.fromByteArray(content);
+      if (position.getCommitTimestamp() > maxTimestamp || (remainingBytes < 0 && order > 0)) {
+        return new ChangeRows(rows, position);
+      }
+      rows.add(new ChangeRows.Row(position, unsafeWrap(content)));
+    }
+    return new ChangeRows(rows, null);
+  }
+
+  Response readValues(List<WrittenValue> values, LoadCharge charge) {
+    var result = ReadResult.newBuilder();
+    for (WrittenValue written : values) {
+      byte[] value = readValue(written);
+      if (value == null) {
+        result.addRecords(KeyRecord.getDefaultInstance());
+      } else {
+        charge.addBytes(value.length);
+        result.addRecords(
+            KeyRecord.newBuilder().setKind(RecordKind.VALUE).setValue(unsafeWrap(value)));
+      }
+    }
+    return Response.newBuilder().setReadResult(result).build();
+  }
+
+  private byte @Nullable [] readValue(WrittenValue written) {
+    var recordKey = RecordKey.prependGroup(keys.group(), written.key());
+    try {
+      return view.getValue(
+          Table.DATA,
+          written.isLogEntry()
+              ? recordKey.createEntryRow(written.position())
+              : recordKey.createRow(written.position().getCommitTimestamp(), RecordKey.VALUE));
+    } catch (LostValueException _) {
+      return null;
+    }
+  }
+}

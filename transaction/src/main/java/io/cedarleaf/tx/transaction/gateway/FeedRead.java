@@ -1,0 +1,259 @@
+package io.cedarleaf.tx.transaction.gateway;
+
+import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
+
+import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.FeedPosition;
+import io.cedarleaf.tx.api.FeedPosition.SnapshotCursor;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.FeedPage;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
+import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.transaction.gateway.FeedGateway.FeedPart;
+import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.proto.FeedCall;
+import io.cedarleaf.tx.transaction.proto.FeedRange;
+import io.cedarleaf.tx.transaction.proto.FeedRecord;
+import io.cedarleaf.tx.transaction.proto.FeedReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Reads one page of a change feed. It asks the shards for their resolved timestamps, loads their
+ * changes up to the lowest, and merges them up to the first position that any has left out.
+ */
+final class FeedRead {
+  /** What all shards may return together, besides one transaction of any size. */
+  private static final int MAX_LOAD_BYTES = 16 << 20;
+
+  /** A transaction above a shard's share ends one load before it, and begins the next. */
+  private static final int MAX_LOAD_COUNT = 2;
+
+  private static final double TARGET_FILL = 0.8;
+  private static final double MAX_SPAN_GROWTH = 4;
+
+  private final FeedGateway gateway;
+  private final ClientRequest client;
+  private final ReadFeedRequest request;
+  private final int pageBytes;
+  private final FeedPage.Builder page = FeedPage.newBuilder();
+
+  /** The shards that have changes to load. */
+  private final List<Integer> changedShards = new ArrayList<>();
+
+  private long resolvedTimestamp = Long.MAX_VALUE;
+  private int loadCount;
+
+  FeedRead(FeedGateway gateway, ClientRequest client) {
+    this.gateway = gateway;
+    this.client = client;
+    this.request = client.getMessage().getReadFeed();
+    this.pageBytes =
+        request.getSizeBytes() == 0 ? Limits.DEFAULT_FEED_PAGE_BYTES : request.getSizeBytes();
+  }
+
+  void start() {
+    if (request.getPosition().isEmpty()) {
+      resolveShards(gateway.listShards(), replies -> readFrom(findAcknowledgedPosition(replies)));
+      return;
+    }
+    var position =
+        FeedPosition.parsePosition(request.getPosition(), getClusterId(), request.getName());
+    if (request.getPart() != 0 && request.getPart() != position.part()) {
+      throw createInvalid(
+          "part is %d, but position is from part %d".formatted(request.getPart(), position.part()));
+    }
+    readFrom(position);
+  }
+
+  private FeedPosition findAcknowledgedPosition(List<FeedReply> replies) {
+    List<FeedRecord> records = replies.stream().map(reply -> reply.getFeeds(0)).toList();
+    CreateFeedRequest options = records.getFirst().getOptions();
+    if (request.getPart() >= options.getPartCount()) {
+      throw createInvalid(
+          "part is %d; expected 0 to %d for the feed \"%s\""
+              .formatted(request.getPart(), options.getPartCount() - 1, request.getName()));
+    }
+    EntryPosition first = FeedPosition.createBoundAbove(FeedGateway.findStartTimestamp(records));
+    EntryPosition acknowledged = FeedGateway.findAcknowledged(records, request.getPart());
+    var position = new FeedPosition(options.getPartCount(), request.getPart(), first, null);
+    if (EntryPositions.ORDER.compare(acknowledged, first) >= 0) {
+      return position.withNext(acknowledged);
+    }
+    return options.getIncludeSnapshot() ? moveToNextShard(position, -1) : position;
+  }
+
+  private void readFrom(FeedPosition position) {
+    page.setStartPosition(formatPosition(position));
+    if (position.snapshot() != null) {
+      readSnapshot(position, position.snapshot());
+      return;
+    }
+    List<Integer> shards = listShards(position);
+    resolveShards(
+        shards,
+        replies -> {
+          for (int index = 0; index < shards.size(); index++) {
+            FeedReply reply = replies.get(index);
+            resolvedTimestamp = Math.min(resolvedTimestamp, reply.getResolvedTimestamp());
+            // A shard that no longer has the position must be asked too, and refuses.
+            if (Math.max(reply.getNewestChangeTimestamp(), reply.getFeeds(0).getStartTimestamp())
+                > position.getResolvedTimestamp()) {
+              changedShards.add(shards.get(index));
+            }
+          }
+          loadChanges(position);
+        });
+  }
+
+  private void resolveShards(List<Integer> shards, Consumer<List<FeedReply>> callback) {
+    gateway.callShards(
+        client, shards, createCall().setResolve(Empty.getDefaultInstance()), callback);
+  }
+
+  private void loadChanges(FeedPosition position) {
+    loadCount++;
+    long span = gateway.getPageSpan(new FeedPart(request.getName(), position.part()));
+    FeedRange.Builder range =
+        createRange(position)
+            .setMaxTimestamp(
+                Math.min(
+                    resolvedTimestamp,
+                    LongMath.saturatedAdd(position.next().getCommitTimestamp(), span)))
+            .setSizeBytes(Math.min(pageBytes, MAX_LOAD_BYTES / Math.max(1, changedShards.size())))
+            .setIncludeOutcomes(request.getIncludeOutcomes());
+    gateway.callShards(
+        client,
+        changedShards,
+        createCall().setReadChanges(range),
+        replies -> mergeChanges(position, replies));
+  }
+
+  private void mergeChanges(FeedPosition position, List<FeedReply> replies) {
+    EntryPosition resolvedEnd = FeedPosition.createBoundAbove(resolvedTimestamp);
+    EntryPosition end = resolvedEnd;
+    var transactions = new TreeMap<EntryPosition, FeedTransaction.Builder>(EntryPositions.ORDER);
+    for (FeedReply reply : replies) {
+      // mutation feed-whole-transactions: delete statement
+      end = Comparators.min(end, reply.getEnd(), EntryPositions.ORDER);
+      for (FeedTransaction part : reply.getTransactionsList()) {
+        transactions
+            .computeIfAbsent(FeedPosition.createBoundAt(part), _ -> FeedTransaction.newBuilder())
+            .mergeFrom(part);
+      }
+    }
+    long sizeBytes = 0;
+    for (var entry : transactions.headMap(end).entrySet()) {
+      if (sizeBytes >= pageBytes) {
+        end = entry.getKey();
+        break;
+      }
+      FeedTransaction.Builder merged = entry.getValue();
+      FeedTransaction transaction =
+          merged
+              .setPosition(formatPosition(position.withNext(FeedPosition.createBoundAfter(merged))))
+              .build();
+      page.addTransactions(transaction);
+      sizeBytes += transaction.getSerializedSize();
+    }
+    page.setCaughtUp(
+        end.equals(resolvedEnd) || EntryPositions.ORDER.compare(resolvedEnd, position.next()) <= 0);
+    // A shard's oldest intent can be below a position that an earlier leader has resolved.
+    FeedPosition next =
+        position.withNext(Comparators.max(end, position.next(), EntryPositions.ORDER));
+    if (sizeBytes == 0 && !page.getCaughtUp() && loadCount < MAX_LOAD_COUNT) {
+      client.releaseResult();
+      loadChanges(next);
+      return;
+    }
+    long span = next.getResolvedTimestamp() - position.getResolvedTimestamp() + 1;
+    double growth = Math.min(MAX_SPAN_GROWTH, TARGET_FILL * pageBytes / sizeBytes);
+    gateway.setPageSpan(
+        new FeedPart(request.getName(), position.part()),
+        page.getCaughtUp() ? Long.MAX_VALUE : (long) (span * growth));
+    finishPage(next);
+  }
+
+  private void readSnapshot(FeedPosition position, SnapshotCursor cursor) {
+    if (cursor.shardCount() != getShardCount() || !listShards(position).contains(cursor.shard())) {
+      throw new InvalidRequestException(
+          RefusalCode.FEED_EXPIRED,
+          "position is within a snapshot of %d shards, but the cluster has %d; read again without a position"
+              .formatted(cursor.shardCount(), getShardCount()));
+    }
+    FeedRange.Builder range =
+        createRange(position).setSizeBytes(pageBytes).setSnapshotCursor(cursor.cursor());
+    gateway.callShards(
+        client,
+        List.of(cursor.shard()),
+        createCall().setReadSnapshot(range),
+        replies -> {
+          BackupPage loaded = replies.getFirst().getSnapshotPage();
+          page.addAllRecords(loaded.getRecordsList()).addAllLostKeys(loaded.getLostKeysList());
+          if (!replies.getFirst().hasSnapshotPage()) {
+            page.setCaughtUp(true);
+            finishPage(position);
+          } else if (loaded.getCursor().isEmpty()) {
+            finishPage(moveToNextShard(position, cursor.shard()));
+          } else {
+            finishPage(
+                position.withSnapshot(
+                    new SnapshotCursor(getShardCount(), cursor.shard(), loaded.getCursor())));
+          }
+        });
+  }
+
+  /** Ends the snapshot if previousShard is the last one. */
+  private FeedPosition moveToNextShard(FeedPosition position, int previousShard) {
+    return position.withSnapshot(
+        listShards(position).stream()
+            .filter(shard -> shard > previousShard)
+            .findFirst()
+            .map(shard -> new SnapshotCursor(getShardCount(), shard, ByteString.EMPTY))
+            .orElse(null));
+  }
+
+  private void finishPage(FeedPosition next) {
+    page.setPosition(formatPosition(next))
+        .setResolvedTimestamp(next.snapshot() == null ? next.getResolvedTimestamp() : 0);
+    client.finish(Response.newBuilder().setFeedPage(page).build());
+  }
+
+  private FeedCall.Builder createCall() {
+    return FeedCall.newBuilder().setName(request.getName());
+  }
+
+  private static FeedRange.Builder createRange(FeedPosition position) {
+    return FeedRange.newBuilder()
+        .setPartCount(position.partCount())
+        .setPart(position.part())
+        .setStart(position.next());
+  }
+
+  private List<Integer> listShards(FeedPosition position) {
+    return gateway.context.shardMap.listShardsOfSlots(position.partCount(), position.part());
+  }
+
+  private int getShardCount() {
+    return gateway.context.shardMap.getShardCount();
+  }
+
+  private String getClusterId() {
+    return gateway.context.map.getClusterId();
+  }
+
+  private String formatPosition(FeedPosition position) {
+    return position.formatPosition(getClusterId(), request.getName());
+  }
+}

@@ -1,0 +1,338 @@
+package io.cedarleaf.tx.transaction.maintenance;
+
+import com.google.common.collect.Comparators;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.FeedPosition;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.shard.ChangeRows;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.FeedCall;
+import io.cedarleaf.tx.transaction.proto.FeedCommand;
+import io.cedarleaf.tx.transaction.proto.FeedRange;
+import io.cedarleaf.tx.transaction.proto.FeedRecord;
+import io.cedarleaf.tx.transaction.proto.FeedReply;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.ResultPacer;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.state.ChangeDecoder;
+import io.cedarleaf.tx.transaction.state.FeedTable;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's handling of the calls for change feeds. */
+public final class FeedHandler {
+  private final Leadership leadership;
+  private final FeedTable table;
+
+  /** This replica has applied everything that will ever commit or abort up to this timestamp. */
+  private long resolvedTimestamp;
+
+  public FeedHandler(Leadership leadership) {
+    this.leadership = leadership;
+    this.table = leadership.state.feeds;
+  }
+
+  public void handleCall(FeedCall call, Responder responder) {
+    new Execution(call, responder).start();
+  }
+
+  /** Expires the feeds that hold the horizon for too long, or on a disk that has no room for it. */
+  public void expireFeeds(long oracleTimestamp) {
+    long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
+    for (FeedRecord feed : table.listActiveFeeds()) {
+      long lag = oracleTimestamp - FeedTable.getReleasedTimestamp(feed);
+      int maxLagSeconds = feed.getOptions().getMaxLagSeconds();
+      // mutation feed-max-lag: replace condition with `false`
+      if (lag > Timestamps.toInterval(Timestamps.addMargin(Duration.ofSeconds(maxLagSeconds)))) {
+        proposeExpiry(feed, "its lag exceeded max_lag_seconds=" + maxLagSeconds);
+        continue;
+      }
+      // mutation feed-disk-space: replace condition with `false`
+      if (lag > lifetime && leadership.log.isRetentionSpaceLow()) {
+        proposeExpiry(feed, "a disk had no space for the changes that were not acknowledged");
+      }
+    }
+  }
+
+  private void proposeExpiry(FeedRecord feed, String reason) {
+    var expiry =
+        FeedCommand.newBuilder().setName(feed.getOptions().getName()).setExpiryReason(reason);
+    leadership.proposals.propose(
+        Command.newBuilder().setFeed(expiry),
+        _ -> leadership.context.countEvent(Event.FEED_EXPIRED));
+  }
+
+  /** Raises resolvedTimestamp to oracleTimestamp, or to below the oldest intent. */
+  private void resolveChanges(long oracleTimestamp, Runnable callback) {
+    // mutation feed-floor: delete statement
+    leadership.raiseFloor(oracleTimestamp);
+    Runnable completion =
+        () -> {
+          // An intent counts until its resolution is applied, whatever its home has answered.
+          // mutation feed-intents: replace
+          // `leadership.state.validatedIntents.findMinCommitTimestamp()` with `Long.MAX_VALUE`
+          long intentTimestamp = leadership.state.validatedIntents.findMinCommitTimestamp();
+          resolvedTimestamp =
+              Math.max(resolvedTimestamp, Math.min(oracleTimestamp, intentTimestamp - 1));
+          callback.run();
+        };
+    // mutation feed-proposed-records: replace condition with `true`
+    if (leadership.proposals.isEmpty()) {
+      // mutation feed-confirmation: replace statement with `completion.run();`
+      leadership.confirmLeadership(completion);
+    } else {
+      // This command follows every intent and final record that can be at or below the floor. Like
+      // a confirmation, it also keeps later leaders above oracleTimestamp.
+      leadership.proposals.propose(
+          Command.newBuilder().setRaiseReadCeiling(oracleTimestamp), _ -> completion.run());
+    }
+  }
+
+  /** One call, from its arrival to its reply. */
+  private final class Execution {
+    private final FeedCall call;
+    private final Responder responder;
+    private final long deadlineNanos;
+
+    Execution(FeedCall call, Responder responder) {
+      this.call = call;
+      this.responder = responder;
+      this.deadlineNanos = leadership.context.getDeadlineNanos(call.getTimeoutMillis());
+    }
+
+    void start() {
+      var command = FeedCommand.newBuilder().setName(call.getName());
+      switch (call.getBodyCase()) {
+        case CREATE -> fetchTimestamp(oracleTimestamp -> createFeed(command, oracleTimestamp));
+        case DELETE ->
+            proposeCommand(command.setDelete(true), () -> sendReply(FeedReply.newBuilder()));
+        case ACKNOWLEDGE ->
+            proposeCommand(command.setAcknowledge(call.getAcknowledge()), this::sendFeed);
+        case RESOLVE ->
+            fetchTimestamp(oracleTimestamp -> resolveChanges(oracleTimestamp, this::sendFeed));
+        case READ_CHANGES ->
+            resolveUpTo(call.getReadChanges().getMaxTimestamp(), this::loadChanges);
+        case READ_SNAPSHOT -> resolveUpTo(getSnapshot(), this::loadSnapshotPage);
+        case BODY_NOT_SET ->
+            fetchTimestamp(
+                _ ->
+                    leadership.confirmLeadership(
+                        () -> sendReply(FeedReply.newBuilder().addAllFeeds(table.listFeeds()))));
+      }
+    }
+
+    private void fetchTimestamp(LongConsumer callback) {
+      leadership.timestampClient.fetchTimestamp(
+          () -> leadership.isActiveBefore(deadlineNanos), callback);
+    }
+
+    private void proposeCommand(FeedCommand.Builder command, Runnable callback) {
+      leadership.proposals.propose(Command.newBuilder().setFeed(command), _ -> callback.run());
+    }
+
+    private void createFeed(FeedCommand.Builder command, long oracleTimestamp) {
+      // No abort that precedes the command is above this. The command itself covers the commits.
+      long startTimestamp =
+          Math.max(
+              leadership.getFloor() + 1,
+              Math.max(oracleTimestamp, leadership.timestampClient.getNewestTimestamp()));
+      command.getCreateBuilder().setOptions(call.getCreate()).setStartTimestamp(startTimestamp);
+      proposeCommand(command, this::sendCreatedFeed);
+    }
+
+    private void sendCreatedFeed() {
+      FeedRecord feed = table.findFeed(call.getName());
+      if (feed == null) {
+        refuseCall(
+            RefusalCode.LIMIT_EXCEEDED,
+            "the cluster has its limit of %d feeds; delete one".formatted(Limits.MAX_FEED_COUNT));
+      } else if (!feed.getOptions().equals(call.getCreate())) {
+        CreateFeedRequest options = feed.getOptions();
+        refuseCall(
+            RefusalCode.INVALID_ARGUMENT,
+            "the feed \"%s\" exists with max_lag_seconds=%d, part_count=%d and include_snapshot=%b; pass those, or delete it"
+                .formatted(
+                    call.getName(),
+                    options.getMaxLagSeconds(),
+                    options.getPartCount(),
+                    options.getIncludeSnapshot()));
+      } else {
+        sendFeed();
+      }
+    }
+
+    private void sendFeed() {
+      FeedRecord feed = findActiveFeed();
+      if (feed != null) {
+        sendReply(
+            FeedReply.newBuilder()
+                .addFeeds(feed)
+                .setResolvedTimestamp(resolvedTimestamp)
+                .setNewestChangeTimestamp(table.getNewestChangeTimestamp()));
+      }
+    }
+
+    /** resolvedTimestamp may still be below timestamp when callback runs. */
+    private void resolveUpTo(long timestamp, Runnable callback) {
+      if (timestamp <= resolvedTimestamp) {
+        callback.run();
+      } else {
+        fetchTimestamp(oracleTimestamp -> resolveChanges(oracleTimestamp, callback));
+      }
+    }
+
+    private void loadChanges() {
+      FeedRange range = call.getReadChanges();
+      // A resolution that overtakes the load must not raise this bound.
+      long maxTimestamp = Math.min(range.getMaxTimestamp(), resolvedTimestamp);
+      EntryPosition resolvedEnd = FeedPosition.createBoundAbove(resolvedTimestamp);
+      leadership.store.loadChangeRows(
+          range.getStart(),
+          maxTimestamp,
+          range.getSizeBytes(),
+          leadership.guardCallback(
+              rows ->
+                  loadValues(
+                      rows.rows(),
+                      Comparators.min(
+                          Objects.requireNonNullElse(rows.next(), resolvedEnd),
+                          resolvedEnd,
+                          EntryPositions.ORDER))));
+    }
+
+    private void loadValues(List<ChangeRows.Row> rows, EntryPosition end) {
+      FeedRange range = call.getReadChanges();
+      var decoder = new ChangeDecoder(leadership.store, getPart(range), range.getIncludeOutcomes());
+      rows.forEach(decoder::addRow);
+      Consumer<Response> completion =
+          loaded -> {
+            if (loaded.hasRefusal()) {
+              responder.sendResponse(loaded);
+            } else {
+              List<FeedTransaction> transactions =
+                  decoder.buildTransactions(loaded.getReadResult().getRecordsList());
+              sendPage(range, FeedReply.newBuilder().addAllTransactions(transactions).setEnd(end));
+            }
+          };
+      if (decoder.getMissingValues().isEmpty()) {
+        completion.accept(Response.getDefaultInstance());
+      } else {
+        leadership.store.loadWrittenValues(
+            decoder.getMissingValues(),
+            decoder.getSizeBytes(),
+            leadership.context.getRemainingMillis(deadlineNanos),
+            leadership.guardCallback(completion));
+      }
+    }
+
+    private long getSnapshot() {
+      return getPart(call.getReadSnapshot()).getResolvedTimestamp();
+    }
+
+    private void loadSnapshotPage() {
+      FeedRange range = call.getReadSnapshot();
+      // mutation feed-snapshot-intents: replace condition with `false`
+      if (resolvedTimestamp < getSnapshot()) {
+        sendPage(range, FeedReply.newBuilder());
+        return;
+      }
+      leadership.store.readRecordPage(
+          getSnapshot(),
+          range.getSnapshotCursor(),
+          range.getSizeBytes(),
+          leadership.guardCallback(
+              page ->
+                  sendPage(
+                      range,
+                      FeedReply.newBuilder().setSnapshotPage(filterPage(page, getPart(range))))));
+    }
+
+    private static BackupPage.Builder filterPage(BackupPage page, FeedPosition part) {
+      Predicate<Key> isIncluded = key -> part.containsSlot(Sharding.getSlot(key.getPartition()));
+      var result = BackupPage.newBuilder().setCursor(page.getCursor());
+      page.getLostKeysList().stream().filter(isIncluded).forEach(result::addLostKeys);
+      page.getRecordsList().stream()
+          .filter(record -> isIncluded.test(record.getKey()))
+          .forEach(record -> result.addRecords(record.toBuilder().clearCursor()));
+      return result;
+    }
+
+    private static FeedPosition getPart(FeedRange range) {
+      return new FeedPosition(range.getPartCount(), range.getPart(), range.getStart(), null);
+    }
+
+    /** Must be called after the last load, since garbage collection may overtake one. */
+    private void sendPage(FeedRange range, FeedReply.Builder page) {
+      FeedRecord feed = findActiveFeed();
+      if (feed == null) {
+        return;
+      }
+      // mutation feed-position-below-horizon: replace condition with `false`
+      if (range.getStart().getCommitTimestamp()
+          <= Math.max(leadership.state.getHorizon(), feed.getStartTimestamp())) {
+        refuseCall(
+            RefusalCode.FEED_EXPIRED,
+            "position precedes the acknowledged position or the start of the feed \"%s\", and its changes are no longer retained"
+                .formatted(call.getName()));
+        return;
+      }
+      int sizeBytes = page.build().getSerializedSize();
+      if (sizeBytes < ResultPacer.MIN_RESULT_BYTES) {
+        sendReply(page);
+        return;
+      }
+      leadership.context.resultPacer.addResult(
+          sizeBytes,
+          () -> {
+            boolean isAwaited = leadership.isActiveBefore(deadlineNanos);
+            if (isAwaited) {
+              sendReply(page);
+            }
+            return isAwaited;
+          });
+    }
+
+    /** Returns null after refusing the call. */
+    private @Nullable FeedRecord findActiveFeed() {
+      FeedRecord feed = table.findFeed(call.getName());
+      if (feed == null) {
+        refuseCall(
+            RefusalCode.FEED_NOT_FOUND,
+            "the feed \"%s\" does not exist on shard %d; create it"
+                .formatted(call.getName(), leadership.shard));
+      } else if (!feed.getExpiryReason().isEmpty()) {
+        refuseCall(
+            RefusalCode.FEED_EXPIRED,
+            "the feed \"%s\" has expired on shard %d, because %s; delete it, and start over with a new one"
+                .formatted(call.getName(), leadership.shard, feed.getExpiryReason()));
+        return null;
+      }
+      return feed;
+    }
+
+    private void refuseCall(RefusalCode code, String message) {
+      leadership.sendRefusal(responder, code, message);
+    }
+
+    private void sendReply(FeedReply.Builder reply) {
+      reply.setOracleTimestamp(leadership.timestampClient.getNewestTimestamp());
+      responder.sendReply(Reply.newBuilder().setFeed(reply));
+    }
+  }
+}

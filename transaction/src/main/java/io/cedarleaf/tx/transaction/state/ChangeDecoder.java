@@ -1,0 +1,162 @@
+package io.cedarleaf.tx.transaction.state;
+
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import com.google.common.base.VerifyException;
+import io.cedarleaf.tx.api.FeedPosition;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.Change;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.storage.shard.CachedRow;
+import io.cedarleaf.tx.storage.shard.ChangeRows;
+import io.cedarleaf.tx.storage.shard.ChangeRows.WrittenValue;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Converts the rows of a {@link ChangeRecorder} to the transactions of one part of a feed. It takes
+ * the values that are in memory, and lists the others.
+ */
+public final class ChangeDecoder {
+  private final ShardStore store;
+  private final FeedPosition part;
+  private final boolean includesOutcomes;
+  private final EffectList effects = new EffectList();
+  private final List<FeedTransaction.Builder> transactions = new ArrayList<>();
+  private final List<WrittenValue> missingValues = new ArrayList<>();
+
+  /** The change of each element of missingValues. */
+  private final List<Change.Builder> incompleteChanges = new ArrayList<>();
+
+  private long sizeBytes;
+
+  public ChangeDecoder(ShardStore store, FeedPosition part, boolean includesOutcomes) {
+    this.store = store;
+    this.part = part;
+    this.includesOutcomes = includesOutcomes;
+  }
+
+  public void addRow(ChangeRows.Row row) {
+    var content = new UnsafeBuffer(row.content().toByteArray());
+    EntryPosition position = row.position();
+    var transaction =
+        FeedTransaction.newBuilder()
+            .setId(position.getTransactionId())
+            .setCommitTimestamp(position.getCommitTimestamp());
+    byte kind = content.getByte(ChangeRecorder.KIND_OFFSET);
+    if (includesOutcomes
+        && kind != ChangeRecorder.PARTICIPANT
+        && part.containsSlot(Sharding.getSlot(position.getTransactionId()))) {
+      transaction.setOutcome(decodeOutcome(content, position));
+    }
+    int offset = ChangeRecorder.getEffectsOffset(kind);
+    effects.wrap(content, offset, content.capacity() - offset);
+    while (effects.next()) {
+      if (part.containsSlot(effects.getKey().getPartitionHash() & (Sharding.SLOT_COUNT - 1))) {
+        addChange(transaction, position);
+      }
+    }
+    if (transaction.getChangesCount() > 0 || transaction.hasOutcome()) {
+      transactions.add(transaction);
+      sizeBytes += content.capacity();
+    }
+  }
+
+  public List<WrittenValue> getMissingValues() {
+    return missingValues;
+  }
+
+  /** Returns the approximate size of the transactions, without the missing values. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** loadedValues has a record for each missing value. */
+  public List<FeedTransaction> buildTransactions(List<KeyRecord> loadedValues) {
+    for (int index = 0; index < incompleteChanges.size(); index++) {
+      KeyRecord loaded = loadedValues.get(index);
+      incompleteChanges
+          .get(index)
+          .setValue(loaded.getValue())
+          .setValueLost(loaded.getKind() == RecordKind.ABSENT);
+    }
+    return transactions.stream().map(FeedTransaction.Builder::build).toList();
+  }
+
+  private static StoredOutcome.Builder decodeOutcome(DirectBuffer content, EntryPosition position) {
+    var outcome =
+        StoredOutcome.newBuilder()
+            .setId(position.getTransactionId())
+            .setFingerprint(content.getLong(ChangeRecorder.FINGERPRINT_OFFSET, BIG_ENDIAN));
+    if (content.getByte(ChangeRecorder.KIND_OFFSET) == ChangeRecorder.COMMITTED) {
+      return outcome.setCommitTimestamp(position.getCommitTimestamp());
+    }
+    return outcome
+        .setAbortTimestamp(position.getCommitTimestamp())
+        .setAbort(
+            Outcome.newBuilder()
+                .setStatus(TransactionStatus.ABORTED)
+                .setReasonValue(content.getByte(ChangeRecorder.REASON_OFFSET)));
+  }
+
+  private void addChange(FeedTransaction.Builder transaction, EntryPosition position) {
+    switch (effects.getType()) {
+      case VALUE -> fillValue(beginChange(transaction, Operation.PUT), position);
+      case TOMBSTONE -> beginChange(transaction, Operation.DELETE);
+      case DELTA -> beginChange(transaction, Operation.ADD).setDelta(effects.getDelta());
+      case LOG_ENTRY -> {
+        int stepIndex = (int) effects.getOperand();
+        fillValue(
+            beginChange(transaction, Operation.APPEND).setStepIndex(stepIndex),
+            position.toBuilder().setStepIndex(stepIndex).build());
+      }
+      case TRIM ->
+          beginChange(transaction, Operation.TRIM)
+              .setThrough(
+                  CommitApplier.decodeTrimPosition(
+                      effects, position.getCommitTimestamp(), position.getTransactionId()));
+      case CHECK, CHECK_RANGE, NULL_VAL ->
+          throw new VerifyException("a change row has an effect of type=" + effects.getType());
+      // A null label makes the compiler require a case for every constant.
+      case null -> throw new VerifyException("an effect has no type");
+    }
+  }
+
+  private Change.Builder beginChange(FeedTransaction.Builder transaction, Operation operation) {
+    return transaction
+        .addChangesBuilder()
+        .setOperation(operation)
+        .setKey(effects.getKey().decodeKey());
+  }
+
+  private void fillValue(Change.Builder change, EntryPosition position) {
+    boolean isLogEntry = change.getOperation() == Operation.APPEND;
+    CachedRow cached = store.findNewestRow(effects.getKey(), position.getCommitTimestamp());
+    if (cached != null
+        && cached.getTimestamp() == position.getCommitTimestamp()
+        && (isLogEntry ? isEntryAt(cached, position) : cached.getKind() == RecordKind.VALUE)) {
+      change.setValue(cached.getValue().toByteString());
+      sizeBytes += cached.getValue().getLength();
+    } else {
+      missingValues.add(new WrittenValue(effects.getKey().copy(), position, isLogEntry));
+      incompleteChanges.add(change);
+    }
+  }
+
+  private static boolean isEntryAt(CachedRow cached, EntryPosition position) {
+    return cached.getKind() == RecordKind.LOG
+        && cached.getIdHigh() == position.getTransactionId().getHigh()
+        && cached.getIdLow() == position.getTransactionId().getLow()
+        && cached.getStepIndex() == position.getStepIndex();
+  }
+}

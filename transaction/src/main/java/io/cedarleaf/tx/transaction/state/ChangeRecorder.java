@@ -1,0 +1,100 @@
+package io.cedarleaf.tx.transaction.state;
+
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.shard.ChangeRows;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.storage.shard.ValueSlice;
+import io.cedarleaf.tx.transaction.sbe.CommitCommandDecoder;
+import io.cedarleaf.tx.transaction.sbe.EffectType;
+import java.util.function.LongSupplier;
+
+/**
+ * Writes a change row for each commit and abort while a feed is active. A row has the size of its
+ * values, its kind, on the home shard the fingerprint and the abort reason, and then the effects
+ * without their values. {@link ChangeDecoder} reads it.
+ */
+final class ChangeRecorder {
+  static final byte PARTICIPANT = 0;
+  static final byte COMMITTED = 1;
+  static final byte ABORTED = 2;
+
+  static final int KIND_OFFSET = ChangeRows.VALUE_SIZE_BYTES;
+  static final int FINGERPRINT_OFFSET = KIND_OFFSET + 1;
+  static final int REASON_OFFSET = FINGERPRINT_OFFSET + Long.BYTES;
+
+  private final ShardStore store;
+  private final FeedTable feeds;
+  private final LongSupplier horizon;
+  private final EffectWriter row = new EffectWriter();
+
+  ChangeRecorder(ShardStore store, FeedTable feeds, LongSupplier horizon) {
+    this.store = store;
+    this.feeds = feeds;
+    this.horizon = horizon;
+  }
+
+  static int getEffectsOffset(byte kind) {
+    return kind == PARTICIPANT ? FINGERPRINT_OFFSET : REASON_OFFSET + 1;
+  }
+
+  void recordResolution(EffectList effects, long timestamp, long idHigh, long idLow) {
+    if (isRecorded(timestamp)) {
+      beginRow(PARTICIPANT, 0, 0);
+      addEffects(effects);
+      finishRow(timestamp, idHigh, idLow);
+    }
+  }
+
+  void recordCommit(EffectList effects, CommitCommandDecoder commit) {
+    if (isRecorded(commit.commitTimestamp())) {
+      beginRow(COMMITTED, commit.fingerprint(), 0);
+      addEffects(effects);
+      finishRow(commit.commitTimestamp(), commit.idHigh(), commit.idLow());
+    }
+  }
+
+  void recordAbort(TransactionId id, FinalRecord abort) {
+    if (isRecorded(abort.getAbortTimestamp())) {
+      beginRow(ABORTED, abort.getFingerprint(), abort.getAbort().getReasonValue());
+      finishRow(abort.getAbortTimestamp(), id.getHigh(), id.getLow());
+    }
+  }
+
+  /** Garbage collection never returns to the timestamps that it has passed. */
+  private boolean isRecorded(long timestamp) {
+    return feeds.hasActiveFeed() && timestamp > horizon.getAsLong();
+  }
+
+  private void beginRow(byte kind, long fingerprint, int abortReason) {
+    row.buffer.putInt(0, 0);
+    row.buffer.putByte(KIND_OFFSET, kind);
+    row.buffer.putLong(FINGERPRINT_OFFSET, fingerprint, BIG_ENDIAN);
+    row.buffer.putByte(REASON_OFFSET, (byte) abortReason);
+    row.length = getEffectsOffset(kind);
+  }
+
+  private void addEffects(EffectList effects) {
+    int valueBytes = 0;
+    effects.wrap(effects.getBuffer(), effects.getOffset(), effects.getLength());
+    while (effects.next()) {
+      if (effects.getType() != EffectType.CHECK && effects.getType() != EffectType.CHECK_RANGE) {
+        valueBytes += effects.wrapValue(ValueSlice.NO_LOG_POSITION).getLength();
+        row.writeWithoutValue(effects);
+      }
+    }
+    row.buffer.putInt(0, valueBytes, BIG_ENDIAN);
+  }
+
+  private void finishRow(long timestamp, long idHigh, long idLow) {
+    // A participant that only checked conditions has nothing to add.
+    if (row.length > getEffectsOffset(PARTICIPANT)) {
+      store.putChangeRow(timestamp, idHigh, idLow, row.buffer, row.length);
+      feeds.recordChange(timestamp);
+    }
+    row.clear();
+    row.trimCapacity();
+  }
+}

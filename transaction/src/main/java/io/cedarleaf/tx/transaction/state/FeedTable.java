@@ -1,0 +1,167 @@
+package io.cedarleaf.tx.transaction.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
+import io.cedarleaf.tx.transaction.proto.FeedAcknowledgment;
+import io.cedarleaf.tx.transaction.proto.FeedCommand;
+import io.cedarleaf.tx.transaction.proto.FeedRecord;
+import io.cedarleaf.tx.transaction.runtime.Protos;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's replicated state for change feeds. An active feed holds the horizon at its position.
+ */
+public final class FeedTable {
+  private static final int STATE_TABLE = 21;
+
+  /** No feed has an empty name. */
+  private static final ByteString NEWEST_CHANGE_KEY = ByteString.EMPTY;
+
+  private final ShardStore store;
+  private final Map<String, FeedRecord> feedsByName = new TreeMap<>();
+  private final Set<String> changedNames = new TreeSet<>();
+  private boolean hasActiveFeed;
+  private long newestChangeTimestamp;
+
+  FeedTable(ShardStore store) {
+    this.store = store;
+  }
+
+  /** Returns the timestamp up to which no part of feed needs changes. */
+  public static long getReleasedTimestamp(FeedRecord feed) {
+    long timestamp = Long.MAX_VALUE;
+    for (EntryPosition position : feed.getAcknowledgedList()) {
+      timestamp = Math.min(timestamp, position.getCommitTimestamp() - 1);
+    }
+    return Math.max(timestamp, feed.getStartTimestamp());
+  }
+
+  public @Nullable FeedRecord findFeed(String name) {
+    return feedsByName.get(name);
+  }
+
+  /** Returns the feeds in the order of their names. */
+  public List<FeedRecord> listFeeds() {
+    return List.copyOf(feedsByName.values());
+  }
+
+  public List<FeedRecord> listActiveFeeds() {
+    return feedsByName.values().stream().filter(feed -> feed.getExpiryReason().isEmpty()).toList();
+  }
+
+  /** Returns a timestamp above which no change row exists. */
+  public long getNewestChangeTimestamp() {
+    return newestChangeTimestamp;
+  }
+
+  boolean hasActiveFeed() {
+    return hasActiveFeed;
+  }
+
+  void recordChange(long timestamp) {
+    newestChangeTimestamp = Math.max(newestChangeTimestamp, timestamp);
+  }
+
+  /** Returns as much of horizon as the feeds permit. */
+  long limitHorizon(long horizon) {
+    return listActiveFeeds().stream()
+        .mapToLong(FeedTable::getReleasedTimestamp)
+        .reduce(horizon, Math::min);
+  }
+
+  /** A commit up to minStartTimestamp may have no change row, or may have lost its values. */
+  void applyCommand(FeedCommand command, long minStartTimestamp) {
+    FeedRecord feed = feedsByName.get(command.getName());
+    if (feed == null) {
+      if (command.hasCreate() && feedsByName.size() < Limits.MAX_FEED_COUNT) {
+        createFeed(command.getCreate(), minStartTimestamp);
+      }
+    } else if (command.hasDelete()) {
+      setFeed(command.getName(), null);
+    } else if (command.hasAcknowledge()) {
+      acknowledgePosition(feed, command.getAcknowledge());
+    } else if (command.hasExpiryReason() && feed.getExpiryReason().isEmpty()) {
+      expireFeed(feed, command.getExpiryReason());
+    }
+  }
+
+  void expireFeeds(String reason) {
+    listActiveFeeds().forEach(feed -> expireFeed(feed, reason));
+  }
+
+  private void createFeed(FeedRecord proposed, long minStartTimestamp) {
+    CreateFeedRequest options = proposed.getOptions();
+    setFeed(
+        options.getName(),
+        proposed.toBuilder()
+            .setStartTimestamp(Math.max(proposed.getStartTimestamp(), minStartTimestamp))
+            .addAllAcknowledged(Collections.nCopies(options.getPartCount(), EntryPositions.START))
+            .build());
+  }
+
+  private void acknowledgePosition(FeedRecord feed, FeedAcknowledgment acknowledgment) {
+    int part = acknowledgment.getPart();
+    EntryPosition position = acknowledgment.getPosition();
+    // A position at or below the start is from a deleted feed of the same name.
+    if (acknowledgment.getPartCount() == feed.getAcknowledgedCount()
+        && position.getCommitTimestamp() > feed.getStartTimestamp()
+        && EntryPositions.ORDER.compare(position, feed.getAcknowledged(part)) > 0) {
+      setFeed(
+          feed.getOptions().getName(), feed.toBuilder().setAcknowledged(part, position).build());
+    }
+  }
+
+  private void expireFeed(FeedRecord feed, String reason) {
+    setFeed(feed.getOptions().getName(), feed.toBuilder().setExpiryReason(reason).build());
+  }
+
+  private void setFeed(String name, @Nullable FeedRecord feed) {
+    feedsByName.compute(name, (_, _) -> feed);
+    changedNames.add(name);
+    hasActiveFeed = !listActiveFeeds().isEmpty();
+  }
+
+  void writeCheckpoint() {
+    for (String name : changedNames) {
+      FeedRecord feed = feedsByName.get(name);
+      if (feed == null) {
+        store.deleteStateRow(STATE_TABLE, ByteString.copyFromUtf8(name));
+      } else {
+        store.putStateRow(
+            new StateRow(STATE_TABLE, ByteString.copyFromUtf8(name), feed.toByteString()));
+      }
+    }
+    changedNames.clear();
+    if (newestChangeTimestamp != 0) {
+      store.putStateRow(
+          new StateRow(
+              STATE_TABLE, NEWEST_CHANGE_KEY, Int64Value.of(newestChangeTimestamp).toByteString()));
+    }
+  }
+
+  void restore(List<StateRow> rows) {
+    feedsByName.clear();
+    changedNames.clear();
+    newestChangeTimestamp = 0;
+    for (StateRow row : rows) {
+      if (row.table() == STATE_TABLE && row.key().equals(NEWEST_CHANGE_KEY)) {
+        newestChangeTimestamp = Protos.parse(Int64Value.parser(), row.value()).getValue();
+      } else if (row.table() == STATE_TABLE) {
+        feedsByName.put(row.key().toStringUtf8(), Protos.parse(FeedRecord.parser(), row.value()));
+      }
+    }
+    hasActiveFeed = !listActiveFeeds().isEmpty();
+  }
+}

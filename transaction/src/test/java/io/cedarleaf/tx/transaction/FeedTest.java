@@ -1,0 +1,402 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.check;
+import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.proto.RefusalCode.FEED_EXPIRED;
+import static io.cedarleaf.tx.api.proto.RefusalCode.FEED_NOT_FOUND;
+import static io.cedarleaf.tx.api.proto.RefusalCode.INVALID_ARGUMENT;
+import static io.cedarleaf.tx.api.proto.RefusalCode.LIMIT_EXCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.AcknowledgeFeedRequest;
+import io.cedarleaf.tx.api.proto.Change;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.DeleteFeedRequest;
+import io.cedarleaf.tx.api.proto.Feed;
+import io.cedarleaf.tx.api.proto.FeedPage;
+import io.cedarleaf.tx.api.proto.FeedState;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ListFeedsRequest;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.raft.proto.DataLoss;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FeedTest extends Scenario {
+  private static final String NAME = "feed";
+  private static final Version ANY = Version.newBuilder().setAny(true).build();
+
+  private final CreateFeedRequest.Builder options = CreateFeedRequest.newBuilder().setName(NAME);
+  private final ReadFeedRequest.Builder request = ReadFeedRequest.newBuilder().setName(NAME);
+
+  @Test
+  void returnsNetEffectsOfWholeTransactionsInOrder() {
+    commit(HOME, put(KEY, OLD, ANY));
+    createFeed();
+    long first =
+        commit(
+            HOME,
+            put(KEY, OLD, ANY),
+            put(KEY, NEW, ANY),
+            add(HOME_KEY, 2),
+            add(HOME_KEY, 3),
+            append(OTHER_KEY, OLD));
+    commit(HOME, check(KEY, Versions.ofTimestamp(first)));
+    long second = commit(OTHER, delete(KEY, ANY), add(KEY, 7));
+
+    List<FeedTransaction> transactions = readToEnd();
+
+    assertThat(transactions)
+        .extracting(FeedTransaction::getCommitTimestamp)
+        .containsExactly(first, second);
+    assertThat(transactions.getFirst().getChangesList())
+        .containsExactlyInAnyOrder(
+            createChange(Operation.PUT, KEY).setValue(NEW).build(),
+            createChange(Operation.ADD, HOME_KEY).setDelta(5).build(),
+            createChange(Operation.APPEND, OTHER_KEY).setValue(OLD).setStepIndex(4).build());
+    assertThat(transactions.getLast().getChangesList())
+        .containsExactly(
+            createChange(Operation.DELETE, KEY).build(),
+            createChange(Operation.ADD, KEY).setDelta(7).build());
+    request.setPosition(transactions.getFirst().getPosition());
+    assertThat(readToEnd()).containsExactly(transactions.getLast());
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-whole-transactions",
+      rule = "A page ends at the first position that any shard has left out.")
+  void smallPagesKeepTransactionsWhole() {
+    createFeed();
+    ByteString large = ByteString.copyFrom(new byte[5_000]);
+    for (int count = 0; count < 4; count++) {
+      commit(HOME, add(HOME_KEY, 1), put(KEY, large, ANY));
+    }
+    request.setSizeBytes(2_000);
+
+    assertThat(readToEnd())
+        .extracting(FeedTransaction::getChangesCount)
+        .containsExactly(2, 2, 2, 2);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-intents",
+      rule = "A feed's resolved timestamp is below every intent.")
+  void unresolvedIntentHoldsBackItsTransaction() {
+    createFeed();
+    holdResolutions(PARTICIPANT);
+    long timestamp = commit(HOME, add(HOME_KEY, 1), add(KEY, 1));
+
+    assertThat(readPage().getResolvedTimestamp()).isLessThan(timestamp);
+    assertThat(readToEnd()).extracting(FeedTransaction::getChangesCount).containsExactly(2);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-proposed-records",
+      rule = "A feed's page waits for the proposed final records.")
+  void proposedCommitRecordPrecedesThePage() {
+    createFeed();
+    home.holdCommits();
+    PendingResponse write = startCommit(id, add(HOME_KEY, 1));
+    PendingResponse read = startPage();
+    home.releaseCommits();
+
+    assertThat(awaitPage(read).getTransactionsList())
+        .extracting(FeedTransaction::getCommitTimestamp)
+        .containsExactly(write.awaitCommit());
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-floor",
+      rule = "A feed's page raises the floor to its resolved timestamp.")
+  void commitWithEarlierOracleTimestampFollowsThePage() {
+    createFeed();
+    Filter validations = network.hold(TestNetwork.isCall(MessageType.VALIDATE, PARTICIPANT));
+    PendingResponse write = startCommit(id, add(KEY, 1));
+    long resolvedTimestamp = readPage().getResolvedTimestamp();
+    validations.release();
+
+    assertThat(write.awaitCommit()).isGreaterThan(resolvedTimestamp);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-confirmation",
+      rule = "A feed's resolved timestamp needs a confirmation of leadership.")
+  void deposedLeaderResolvesNothing() {
+    createFeed();
+    readPage();
+    participant.deposeLeader();
+    long timestamp = commit(PARTICIPANT, add(KEY, 1));
+
+    FeedPage page =
+        awaitPage(submit(cluster.addStaleGateway(), Request.newBuilder().setReadFeed(request)));
+
+    assertThat(page.getTransactionsList())
+        .extracting(FeedTransaction::getCommitTimestamp)
+        .containsExactly(timestamp);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-snapshot-intents",
+      rule = "A feed's snapshot waits for the intents at or below it.")
+  void snapshotJoinsTheChanges() {
+    holdResolutions(PARTICIPANT);
+    commit(HOME, add(KEY, 1));
+    options.setIncludeSnapshot(true);
+    createFeed();
+    commit(PARTICIPANT, add(KEY, 10));
+
+    List<FeedPage> pages = readPagesToEnd();
+
+    assertThat(pages)
+        .flatExtracting(FeedPage::getRecordsList)
+        .extracting(KeyRecord::getCounter)
+        .containsExactly(1L);
+    assertThat(pages)
+        .flatExtracting(FeedPage::getTransactionsList)
+        .flatExtracting(FeedTransaction::getChangesList)
+        .extracting(Change::getDelta)
+        .containsExactly(10L);
+  }
+
+  @Test
+  void partsDivideKeysAndOutcomes() {
+    options.setPartCount(TestCluster.SHARD_COUNT);
+    createFeed();
+    commit(HOME, add(KEY, 1), add(OTHER_KEY, 1));
+    startAbort().awaitAbort(AbortReason.ABORT_REASON_REQUESTED);
+    request.setIncludeOutcomes(true);
+
+    assertThat(readToEnd())
+        .extracting(
+            FeedTransaction::getChangesCount, transaction -> transaction.getOutcome().hasAbort())
+        .containsExactly(tuple(0, false), tuple(0, true));
+    request.clearPosition().setPart(PARTICIPANT);
+    assertThat(readToEnd())
+        .flatExtracting(FeedTransaction::getChangesList)
+        .extracting(Change::getKey)
+        .containsExactly(KEY);
+    request.clearPosition().setPart(TestCluster.SHARD_COUNT);
+    startPage().awaitRefusal(INVALID_ARGUMENT);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-horizon",
+      rule = "The horizon stays below a feed's acknowledged position.")
+  void replacedValueOutlivesTheSnapshotLifetime() {
+    createFeed();
+    commit(HOME, put(KEY, OLD, ANY));
+    commit(HOME, put(KEY, NEW, ANY));
+    cluster.advanceMillis(30_000);
+    participant.replaceLeader();
+
+    assertThat(readToEnd())
+        .flatExtracting(FeedTransaction::getChangesList)
+        .extracting(Change::getValue)
+        .containsExactly(OLD, NEW);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-position-below-horizon",
+      rule = "A feed refuses a position whose changes may have been collected.")
+  void releasedPositionExpires() {
+    createFeed();
+    String oldPosition = readPage().getPosition();
+    commit(HOME, put(KEY, OLD, ANY));
+    readToEnd();
+    startAcknowledgment(request.getPosition()).awaitResponse();
+    startAcknowledgment(oldPosition).awaitResponse();
+    cluster.advanceMillis(30_000);
+
+    request.setPosition(oldPosition);
+    startPage().awaitRefusal(FEED_EXPIRED);
+    request.clearPosition();
+    assertThat(readToEnd()).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-max-lag",
+      rule = "A feed that exceeds its maximum lag releases the horizon.")
+  void feedExpiresAfterItsMaximumLag() {
+    options.setMaxLagSeconds(60);
+    createFeed();
+    long snapshot = takeSnapshot();
+    cluster.advanceMillis(59_000);
+    readPage();
+    cluster.advanceMillis(8_000);
+
+    startPage().awaitRefusal(FEED_EXPIRED);
+    submit(createRead(snapshot, KEY)).awaitRefusal(RefusalCode.SNAPSHOT_EXPIRED);
+    assertThat(listFeeds())
+        .extracting(Feed::getState)
+        .containsExactly(FeedState.FEED_STATE_EXPIRED);
+    submit(Request.newBuilder().setCreateFeed(options)).awaitRefusal(FEED_EXPIRED);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-disk-space",
+      rule = "A feed that holds the horizon on a nearly full disk expires.")
+  void onlyLaggingFeedExpiresOnFullDisk() {
+    createFeed();
+    participant.getLeader().diskShortage = new DiskShortage(0, /* isExhausted= */ false);
+    cluster.advanceMillis(10_000);
+    readPage();
+    cluster.advanceMillis(15_000);
+
+    startPage().awaitRefusal(FEED_EXPIRED);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-data-loss",
+      rule = "A recovery with data loss expires a shard's feeds.")
+  void dataLossExpiresTheFeed() {
+    createFeed();
+    participant.detachFollowers();
+    commit(PARTICIPANT, add(KEY, 1));
+    assertThat(readToEnd()).hasSize(1);
+    participant.recoverWithLoss(DataLoss.newBuilder());
+    cluster.publishLoss(PARTICIPANT);
+
+    startPage().awaitRefusal(FEED_EXPIRED);
+  }
+
+  @Test
+  void positionOfDeletedFeedExpires() {
+    createFeed();
+    readPage();
+    deleteFeed();
+    startPage().awaitRefusal(FEED_NOT_FOUND);
+    commit(HOME, add(KEY, 1));
+    createFeed();
+
+    startPage().awaitRefusal(FEED_EXPIRED);
+  }
+
+  @Test
+  void creationIsRepeatableAndBounded() {
+    long startTimestamp = createFeed().getStartTimestamp();
+    assertThat(createFeed().getStartTimestamp()).isEqualTo(startTimestamp);
+    submit(Request.newBuilder().setCreateFeed(options.setPartCount(2)))
+        .awaitRefusal(INVALID_ARGUMENT);
+    submit(Request.newBuilder().setCreateFeed(options.setName("a/b")))
+        .awaitRefusal(INVALID_ARGUMENT);
+    for (int index = 1; index < Limits.MAX_FEED_COUNT; index++) {
+      options.setName(NAME + index);
+      createFeed();
+    }
+
+    submit(Request.newBuilder().setCreateFeed(options.setName("extra")))
+        .awaitRefusal(LIMIT_EXCEEDED);
+    deleteFeed();
+    assertThat(listFeeds()).hasSize(Limits.MAX_FEED_COUNT - 1);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-position-scope",
+      rule = "A position is valid only for its own feed and cluster.")
+  void positionOfAnotherFeedIsRefused() {
+    createFeed();
+    options.setName("other");
+    createFeed();
+    String position = readPage().getPosition();
+
+    request.setName("other");
+    startPage().awaitRefusal(INVALID_ARGUMENT);
+    for (String malformed : List.of("start", position.substring(2), "00" + position.substring(2))) {
+      startAcknowledgment(malformed).awaitRefusal(INVALID_ARGUMENT);
+    }
+  }
+
+  private Feed createFeed() {
+    return awaitFeeds(submit(Request.newBuilder().setCreateFeed(options))).getFirst();
+  }
+
+  private void deleteFeed() {
+    awaitFeeds(
+        submit(Request.newBuilder().setDeleteFeed(DeleteFeedRequest.newBuilder().setName(NAME))));
+  }
+
+  private List<Feed> listFeeds() {
+    return awaitFeeds(
+        submit(Request.newBuilder().setListFeeds(ListFeedsRequest.getDefaultInstance())));
+  }
+
+  private static List<Feed> awaitFeeds(PendingResponse pending) {
+    Response response = pending.awaitResponse();
+    assertThat(response.hasFeedList()).as("%s", response).isTrue();
+    return response.getFeedList().getFeedsList();
+  }
+
+  private PendingResponse startAcknowledgment(String position) {
+    return submit(
+        Request.newBuilder()
+            .setAcknowledgeFeed(
+                AcknowledgeFeedRequest.newBuilder().setName(NAME).setPosition(position)));
+  }
+
+  private PendingResponse startPage() {
+    return submit(Request.newBuilder().setReadFeed(request));
+  }
+
+  /** Also advances request. */
+  private FeedPage awaitPage(PendingResponse pending) {
+    Response response = pending.awaitResponse();
+    assertThat(response.hasFeedPage()).as("%s", response).isTrue();
+    request.setPosition(response.getFeedPage().getPosition());
+    return response.getFeedPage();
+  }
+
+  private FeedPage readPage() {
+    return awaitPage(startPage());
+  }
+
+  private List<FeedPage> readPagesToEnd() {
+    long timestamp = takeSnapshot();
+    List<FeedPage> pages = new ArrayList<>();
+    do {
+      pages.add(readPage());
+      assertThat(pages).hasSizeLessThan(100);
+      cluster.advanceMillis(pages.getLast().getCaughtUp() ? 100 : 0);
+    } while (pages.getLast().getResolvedTimestamp() < timestamp);
+    return pages;
+  }
+
+  private List<FeedTransaction> readToEnd() {
+    return readPagesToEnd().stream().flatMap(page -> page.getTransactionsList().stream()).toList();
+  }
+
+  private static Change.Builder createChange(Operation operation, Key key) {
+    return Change.newBuilder().setOperation(operation).setKey(key);
+  }
+}

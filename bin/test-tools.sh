@@ -32,6 +32,8 @@ command -v "${CHROMIUM:-chromium}" >/dev/null || missing_packages+=(chromium)
 command -v python3 >/dev/null || missing_packages+=(python3)
 command -v cc >/dev/null || missing_packages+=(gcc libc6-dev)
 command -v promtool >/dev/null || missing_packages+=(prometheus)
+command -v initdb >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
+  missing_packages+=(postgresql)
 [ "${#missing_packages[@]}" = 0 ] || install_system_packages "${missing_packages[@]}"
 
 if ! (. bin/java-home.sh) 2>/dev/null; then

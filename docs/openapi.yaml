@@ -415,7 +415,9 @@ components:
       type: object
       required: [op, partition]
       properties:
-        op: {enum: [put, delete, add, append, trim]}
+        op: {enum: [put, delete, add, append, trim, delete_range]}
+        start: {type: string}
+        end: {type: string, description: Excluded. Empty for no bound.}
         partition: {type: string}
         item: {type: string}
         value: {type: string}

@@ -394,7 +394,8 @@ function classifyResponse(response: HttpReply): SendResult {
     return { refusal, inDoubt: code >= 500 && !["UNAVAILABLE", "DISK_FULL"].includes(reply.error) };
   }
   const hasAnswer =
-    ANSWER_STATUSES.includes(reply.status) || "digests" in reply || "records" in reply;
+    ANSWER_STATUSES.includes(reply.status) ||
+    ["digests", "records", "feeds"].some((name) => name in reply);
   if ((code === 200 || code === 409) && hasAnswer) return { answer: reply };
   return createUnansweredResult(response);
 }

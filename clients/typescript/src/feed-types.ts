@@ -37,14 +37,16 @@ export type ChangedValue =
   (Value & { value_lost?: never }) | { value_lost: true; value?: never; value_base64?: never };
 
 /** One net effect of a transaction. Those on one key apply in their order. */
-export type Change = Required<Key> &
-  (
-    | ({ op: "put" } & ChangedValue)
-    | { op: "delete" }
-    | { op: "add"; delta: string }
-    | ({ op: "append"; step_index: number } & ChangedValue)
-    | { op: "trim"; through: Required<EntryPosition> }
-  );
+export type Change =
+  | { op: "delete_range"; partition: string; start: string; end: string }
+  | (Required<Key> &
+      (
+        | ({ op: "put" } & ChangedValue)
+        | { op: "delete" }
+        | { op: "add"; delta: string }
+        | ({ op: "append"; step_index: number } & ChangedValue)
+        | { op: "trim"; through: Required<EntryPosition> }
+      ));
 
 export interface FeedTransaction {
   transaction_id: string;

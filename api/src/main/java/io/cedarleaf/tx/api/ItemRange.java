@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.api;
 
+import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.ScanRequestOrBuilder;
 import io.cedarleaf.tx.api.proto.Step;
@@ -32,6 +34,31 @@ public record ItemRange(String partition, String prefix, String start, String en
         step.getKey().getPartition(), step.getKey().getItem(), step.getStart(), step.getEnd());
   }
 
+  public static ItemRange of(Change change) {
+    return ofBounds(change.getKey().getPartition(), change.getStart(), change.getEnd());
+  }
+
+  /** Returns the same items as a range without a prefix. */
+  public ItemRange convertToBounds() {
+    String prefixEnd = findPrefixEnd(prefix);
+    return ofBounds(
+        partition,
+        compareItems(prefix, start) > 0 ? prefix : start,
+        end.isEmpty() || (!prefixEnd.isEmpty() && compareItems(prefixEnd, end) < 0)
+            ? prefixEnd
+            : end);
+  }
+
+  /** Returns the DELETE_RANGE of these items. */
+  public Change.Builder createDeletion() {
+    ItemRange bounds = convertToBounds();
+    return Change.newBuilder()
+        .setOperation(Operation.DELETE_RANGE)
+        .setKey(Steps.key(partition, ""))
+        .setStart(bounds.start)
+        .setEnd(bounds.end);
+  }
+
   public boolean containsKey(Key key) {
     String item = key.getItem();
     return key.getPartition().equals(partition)
@@ -46,6 +73,19 @@ public record ItemRange(String partition, String prefix, String start, String en
         .setPrefix(prefix)
         .setStart(start)
         .setEnd(end);
+  }
+
+  /** Returns the lowest item above all that have prefix, or the empty string if there is none. */
+  private static String findPrefixEnd(String prefix) {
+    for (int length = prefix.length(); length > 0; ) {
+      int last = prefix.codePointBefore(length);
+      length -= Character.charCount(last);
+      if (last < Character.MAX_CODE_POINT) {
+        int next = last + 1 == Character.MIN_SURROGATE ? Character.MAX_SURROGATE + 1 : last + 1;
+        return prefix.substring(0, length) + Character.toString(next);
+      }
+    }
+    return "";
   }
 
   private static int compareItems(String left, String right) {

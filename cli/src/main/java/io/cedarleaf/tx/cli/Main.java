@@ -10,6 +10,7 @@ import io.cedarleaf.tx.cli.common.CommandProvider;
 import io.cedarleaf.tx.cli.common.LocalPaths;
 import io.cedarleaf.tx.cli.data.AttachedText;
 import io.cedarleaf.tx.cli.data.DataCommand;
+import io.cedarleaf.tx.cli.data.FeedCommand;
 import io.cedarleaf.tx.cli.data.GetCommand;
 import io.cedarleaf.tx.cli.data.ScanCommand;
 import io.cedarleaf.tx.cli.data.TransactionCommand;
@@ -66,7 +67,7 @@ public final class Main {
           ScanCommand.class,
           TransactionCommand.class,
           FeedCommand.class,
-BackupCommand.class,
+          BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,
           ImportCommand.class,

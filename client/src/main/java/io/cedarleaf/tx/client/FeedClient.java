@@ -52,7 +52,10 @@ public final class FeedClient {
 
   /** Releases the changes before position, which the consumer must have stored. */
   public CompletableFuture<Feed> acknowledge(String name, String position) {
-    return executeOrThrow(Request.newBuilder().setAcknowledgeFeed(AcknowledgeFeedRequest.newBuilder().setName(name).setPosition(position)))
+    return executeOrThrow(
+            Request.newBuilder()
+                .setAcknowledgeFeed(
+                    AcknowledgeFeedRequest.newBuilder().setName(name).setPosition(position)))
         .thenApply(response -> response.getFeedList().getFeeds(0));
   }
 
@@ -73,23 +76,25 @@ public final class FeedClient {
   public final class FeedReader {
     private final ReadFeedRequest.Builder request;
     private final boolean acknowledges;
-private boolean isCaughtUp;
+    private boolean isCaughtUp;
     private long nextAcknowledgmentNanos;
 
     private FeedReader(ReadFeedRequest request, boolean acknowledges) {
-this.acknowledges = acknowledges;
+      this.acknowledges = acknowledges;
       this.request = request.toBuilder();
       nextAcknowledgmentNanos = getNowNanos();
     }
 
     /**
-     * Returns the next page, after a pause if the previous one was caught up. The call declares that
-     * all earlier pages are processed and their position is stored, and acknowledges that every few
-     * seconds. After a failure, the next call continues from the same position.
+     * Returns the next page, after a pause if the previous one was caught up. The call declares
+     * that all earlier pages are processed and their position is stored, and acknowledges that
+     * every few seconds. After a failure, the next call continues from the same position.
      */
     public CompletableFuture<FeedPage> readPage() {
       var pause = new CompletableFuture<Boolean>();
-      client.getScheduler().schedule(isCaughtUp ? POLL_INTERVAL_NANOS : 0, () -> pause.complete(true));
+      client
+          .getScheduler()
+          .schedule(isCaughtUp ? POLL_INTERVAL_NANOS : 0, () -> pause.complete(true));
       return pause
           .thenCompose(paused -> acknowledgeIfDue())
           .thenCompose(acknowledged -> read(request.build()))
@@ -102,11 +107,15 @@ this.acknowledges = acknowledges;
     }
 
     private CompletableFuture<?> acknowledgeIfDue() {
-      if (!acknowledges || request.getPosition().isEmpty() || getNowNanos() - nextAcknowledgmentNanos < 0) {
+      if (!acknowledges
+          || request.getPosition().isEmpty()
+          || getNowNanos() - nextAcknowledgmentNanos < 0) {
         return CompletableFuture.completedFuture(false);
       }
       return acknowledge(request.getName(), request.getPosition())
-          .whenComplete((feed, failure) -> nextAcknowledgmentNanos = getNowNanos() + ACKNOWLEDGMENT_INTERVAL_NANOS);
+          .whenComplete(
+              (feed, failure) ->
+                  nextAcknowledgmentNanos = getNowNanos() + ACKNOWLEDGMENT_INTERVAL_NANOS);
     }
 
     private long getNowNanos() {

@@ -300,8 +300,15 @@ public final class Simulation {
   /** Creates a feed at a random time within period, so that its snapshot has records. */
   private void startFeed(CedartxClient client, Duration period) {
     var feedRandom = new SplittableRandom(~seed);
-    
-    var workload = new FeedWorkload(client, scheduler, "feed", feedRandom.nextLong(), MAX_FEED_PAUSE, 1 << feedRandom.nextInt(12, 21));
+
+    var workload =
+        new FeedWorkload(
+            client,
+            scheduler,
+            "feed",
+            feedRandom.nextLong(),
+            MAX_FEED_PAUSE,
+            1 << feedRandom.nextInt(12, 21));
     feedWorkload = workload;
     feedConsumers =
         AsyncLoops.createDelay(scheduler, feedRandom.nextLong(period.toNanos()))

@@ -1,5 +1,20 @@
 package io.cedarleaf.tx.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.Feed;
+import io.cedarleaf.tx.api.proto.FeedState;
+import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import org.junit.jupiter.api.Test;
+
 /** A feed without a consumer, on a shard whose follower has a small disk. */
 class DeadConsumerTest extends ScriptedTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[20_000]);
@@ -7,7 +22,8 @@ class DeadConsumerTest extends ScriptedTest {
   @Test
   void feedExpiresBeforeAFollowersDiskRefusesSaves() {
     startCluster(3, 1);
-    cluster.waitFor(client.getFeeds().create(CreateFeedRequest.newBuilder().setName("dead").build()));
+    cluster.waitFor(
+        client.getFeeds().create(CreateFeedRequest.newBuilder().setName("dead").build()));
     long firstTimestamp = overwriteNote();
     cluster.runFor(cluster.getConfig().options().transactions().snapshotLifetime().multipliedBy(2));
     overwriteNote();
@@ -20,8 +36,10 @@ class DeadConsumerTest extends ScriptedTest {
 
     overwriteNote();
     assertThat(getFeed().getExpiryReason()).contains("disk");
-    assertThat(readAt(firstTimestamp).getRefusal().getCode()).isEqualTo(RefusalCode.SNAPSHOT_EXPIRED);
-    Request read = Request.newBuilder().setReadFeed(ReadFeedRequest.newBuilder().setName("dead")).build();
+    assertThat(readAt(firstTimestamp).getRefusal().getCode())
+        .isEqualTo(RefusalCode.SNAPSHOT_EXPIRED);
+    Request read =
+        Request.newBuilder().setReadFeed(ReadFeedRequest.newBuilder().setName("dead")).build();
     assertThat(execute(read).getRefusal().getCode()).isEqualTo(RefusalCode.FEED_EXPIRED);
   }
 
@@ -32,7 +50,10 @@ class DeadConsumerTest extends ScriptedTest {
   }
 
   private Response readAt(long snapshot) {
-    return execute(Request.newBuilder().setRead(ReadRequest.newBuilder().addKeys(getKey(0, "note")).setSnapshot(snapshot)).build());
+    return execute(
+        Request.newBuilder()
+            .setRead(ReadRequest.newBuilder().addKeys(getKey(0, "note")).setSnapshot(snapshot))
+            .build());
   }
 
   private Feed getFeed() {

@@ -32,6 +32,7 @@ import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -41,6 +42,8 @@ import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FeedTest extends Scenario {
   private static final String NAME = "feed";
@@ -182,6 +185,23 @@ class FeedTest extends Scenario {
         .flatExtracting(FeedTransaction::getChangesList)
         .extracting(Change::getDelta)
         .containsExactly(10L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k, l", "'', ''", "k\uD7FF, k\uE000", "k\uDBFF\uDFFF, l", "\uDBFF\uDFFF, ''"})
+  void rangeDeletionHasBoundsAndComesFirst(String prefix, String expectedEnd) {
+    createFeed();
+    var deletion =
+        Step.newBuilder()
+            .setOperation(Operation.DELETE_RANGE)
+            .setKey(KEY.toBuilder().setItem(prefix));
+    commit(HOME, deletion.build(), put(KEY, NEW, ANY));
+
+    assertThat(readToEnd())
+        .flatExtracting(FeedTransaction::getChangesList)
+        .extracting(Change::getOperation, Change::getStart, Change::getEnd)
+        .containsExactly(
+            tuple(Operation.DELETE_RANGE, prefix, expectedEnd), tuple(Operation.PUT, "", ""));
   }
 
   @Test

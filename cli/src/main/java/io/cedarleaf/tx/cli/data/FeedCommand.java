@@ -1,5 +1,33 @@
 package io.cedarleaf.tx.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.LostValues;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.Feed;
+import io.cedarleaf.tx.api.proto.FeedList;
+import io.cedarleaf.tx.api.proto.FeedPage;
+import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.DurationConverter;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
+import io.cedarleaf.tx.cli.common.TerminalText;
+import io.cedarleaf.tx.client.BlockingClient;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.FeedExpiredException;
+import io.cedarleaf.tx.server.json.JsonFeedResponses;
+import io.cedarleaf.tx.server.json.JsonResponses;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,10 +55,12 @@ public final class FeedCommand {
 
     @Override
     public final Integer call() throws InterruptedException {
-      try (BlockingClient client = CedartxClient.connect(endpoints.createClientOptions()).asBlocking()) {
+      try (BlockingClient client =
+          CedartxClient.connect(endpoints.createClientOptions()).asBlocking()) {
         runRequests(client);
       } catch (FeedExpiredException exception) {
-        throw new CommandException(RefusalCode.FEED_EXPIRED + ": " + exception.getMessage(), exception);
+        throw new CommandException(
+            RefusalCode.FEED_EXPIRED + ": " + exception.getMessage(), exception);
       }
       return output.reportWriteError() ? 1 : 0;
     }
@@ -58,7 +88,10 @@ public final class FeedCommand {
             case FEED_STATE_INCOMPLETE -> "; repeat its creation or deletion";
             default ->
                 ", lag %d s of at most %d s, parts %d"
-                    .formatted(Collections.max(feed.getLagMillisList()) / 1000, options.getMaxLagSeconds(), options.getPartCount());
+                    .formatted(
+                        Collections.max(feed.getLagMillisList()) / 1000,
+                        options.getMaxLagSeconds(),
+                        options.getPartCount());
           };
       return options.getName() + ": " + JsonFeedResponses.formatState(feed.getState()) + detail;
     }
@@ -77,7 +110,11 @@ public final class FeedCommand {
         description = "The feed expires once its consumer is this far behind. From 60s to 24h.")
     private Duration maxLag;
 
-    @Option(names = "--parts", paramLabel = "COUNT", defaultValue = "1", description = "Divide the partitions among this many consumers.")
+    @Option(
+        names = "--parts",
+        paramLabel = "COUNT",
+        defaultValue = "1",
+        description = "Divide the partitions among this many consumers.")
     private int partCount;
 
     @Option(names = "--snapshot", description = "Begin with every record as it is now.")
@@ -85,7 +122,11 @@ public final class FeedCommand {
 
     @Override
     void runRequests(BlockingClient client) {
-      checkRange("--max-lag in seconds", maxLag.toSeconds(), Limits.MIN_FEED_LAG_SECONDS, Limits.MAX_FEED_LAG_SECONDS);
+      checkRange(
+          "--max-lag in seconds",
+          maxLag.toSeconds(),
+          Limits.MIN_FEED_LAG_SECONDS,
+          Limits.MAX_FEED_LAG_SECONDS);
       checkRange("--parts", partCount, 1, Limits.MAX_FEED_PART_COUNT);
       var options =
           CreateFeedRequest.newBuilder()
@@ -97,21 +138,32 @@ public final class FeedCommand {
     }
   }
 
-  @Command(name = "read", description = "Print one line of JSON for each snapshot record and transaction up to now.")
+  @Command(
+      name = "read",
+      description = "Print one line of JSON for each snapshot record and transaction up to now.")
   static final class Read extends Subcommand {
     @Parameters(paramLabel = "NAME")
     private String name;
 
-    @Option(names = "--position", paramLabel = "POSITION", description = "Continue from here. Default: the acknowledged position.")
+    @Option(
+        names = "--position",
+        paramLabel = "POSITION",
+        description = "Continue from here. Default: the acknowledged position.")
     private @Nullable String position;
 
-    @Option(names = "--part", paramLabel = "INDEX", defaultValue = "0", description = "The part to read, from 0.")
+    @Option(
+        names = "--part",
+        paramLabel = "INDEX",
+        defaultValue = "0",
+        description = "The part to read, from 0.")
     private int part;
 
     @Option(names = "--follow", description = "Keep printing new transactions.")
     private boolean follows;
 
-    @Option(names = "--acknowledge", description = "Release what has been printed, so that the next read continues after it.")
+    @Option(
+        names = "--acknowledge",
+        description = "Release what has been printed, so that the next read continues after it.")
     private boolean acknowledges;
 
     private final ReadFeedRequest.Builder request = ReadFeedRequest.newBuilder();
@@ -123,7 +175,14 @@ public final class FeedCommand {
       request.setName(name).setPart(part).setPosition(Objects.requireNonNullElse(position, ""));
       if (!follows) {
         endTimestamp =
-            client.scan(ScanRequest.newBuilder().setPartition("feed").setKeysOnly(true).setLimit(1).build()).getSnapshot();
+            client
+                .scan(
+                    ScanRequest.newBuilder()
+                        .setPartition("feed")
+                        .setKeysOnly(true)
+                        .setLimit(1)
+                        .build())
+                .getSnapshot();
       }
       client.getFeeds().consume(request.build(), acknowledges, this::printPage);
       if (acknowledges) {
@@ -136,8 +195,13 @@ public final class FeedCommand {
     private boolean printPage(FeedPage page) {
       page.getRecordsList().forEach(record -> printLine(JsonResponses.formatRecord(record)));
       page.getLostKeysList()
-          .forEach(key -> output.getErr().println("The snapshot omits a lost value of " + LostValues.formatKey(key)));
-      page.getTransactionsList().forEach(transaction -> printLine(JsonFeedResponses.formatTransaction(transaction)));
+          .forEach(
+              key ->
+                  output
+                      .getErr()
+                      .println("The snapshot omits a lost value of " + LostValues.formatKey(key)));
+      page.getTransactionsList()
+          .forEach(transaction -> printLine(JsonFeedResponses.formatTransaction(transaction)));
       if (output.getOut().checkError() || System.out.checkError()) {
         throw new CommandException("cannot write to standard output");
       }
@@ -182,7 +246,8 @@ public final class FeedCommand {
 
   private static void checkRange(String optionName, long value, int minimum, int maximum) {
     if (value < minimum || value > maximum) {
-      throw new CommandException("%s is %d; expected %d to %d".formatted(optionName, value, minimum, maximum));
+      throw new CommandException(
+          "%s is %d; expected %d to %d".formatted(optionName, value, minimum, maximum));
     }
   }
 }

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.FeedList;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedState;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import tools.jackson.core.JsonGenerator;
 
@@ -78,6 +79,12 @@ public final class JsonFeedResponses {
 
   private void writeChange(Change change) {
     json.writeStringProperty("op", StepForm.getForm(change.getOperation()).jsonName);
+    if (change.getOperation() == Operation.DELETE_RANGE) {
+      json.writeStringProperty("partition", change.getKey().getPartition())
+          .writeStringProperty("start", change.getStart())
+          .writeStringProperty("end", change.getEnd());
+      return;
+    }
     writer.writeKey(change.getKey());
     switch (change.getOperation()) {
       case PUT -> writeValue(change);

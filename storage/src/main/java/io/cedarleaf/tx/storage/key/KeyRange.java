@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.key;
 import com.google.common.collect.Comparators;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.Key;
 
 /** The keys of one partition from start up to, but excluding, end. Both own their memory. */
 public record KeyRange(EncodedKey start, EncodedKey end) {
@@ -18,6 +19,16 @@ public record KeyRange(EncodedKey start, EncodedKey end) {
 
   public static KeyRange ofPrefix(EncodedKey prefix) {
     return new KeyRange(prefix.copy(), prefix.createPrefixEnd());
+  }
+
+  /** The range must not be empty. */
+  public ItemRange decodeItems() {
+    Key first = start.decodeKey();
+    String last = end.decodeItem();
+    // Only the end of a prefix is not a valid key.
+    String endItem =
+        end.isWellFormed() ? last : ItemRange.ofPrefix("", last).convertToBounds().end();
+    return ItemRange.ofBounds(first.getPartition(), first.getItem(), endItem);
   }
 
   public boolean containsKey(EncodedKey key) {

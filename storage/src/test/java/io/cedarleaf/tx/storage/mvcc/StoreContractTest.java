@@ -7,6 +7,7 @@ import static io.cedarleaf.tx.storage.key.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
@@ -31,8 +32,10 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.runtime.TestEnvironment;
+import io.cedarleaf.tx.storage.shard.ChangeRows;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +43,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,7 +129,9 @@ abstract class StoreContractTest {
   }
 
   @Test
-  @DetectsMutation(name = "feed-erase-change-rows", rule = "Garbage collection deletes the change rows up to the horizon.")
+  @DetectsMutation(
+      name = "feed-erase-change-rows",
+      rule = "Garbage collection deletes the change rows up to the horizon.")
   void collectsChangeRowsUpToTheHorizon() {
     var content = new UnsafeBuffer(new byte[ChangeRows.VALUE_SIZE_BYTES]);
     for (int timestamp = 10_000; timestamp > 0; timestamp--) {
@@ -134,7 +140,8 @@ abstract class StoreContractTest {
     collectAllGarbage(9_998);
 
     ChangeRows remaining =
-        environment.awaitResult(callback -> store.loadChangeRows(EntryPositions.START, 9_999, 1 << 20, callback));
+        environment.awaitResult(
+            callback -> store.loadChangeRows(EntryPositions.START, 9_999, 1 << 20, callback));
     assertThat(remaining.rows())
         .extracting(ChangeRows.Row::position)
         .containsExactly(EntryPositions.of(9_999, createId(-1, 9_999), 0));

@@ -125,6 +125,9 @@ public final class ChangeDecoder {
               .setThrough(
                   CommitApplier.decodeTrimPosition(
                       effects, position.getCommitTimestamp(), position.getTransactionId()));
+      // It deletes only what was there before the transaction, whose other effects follow.
+      case DELETE_RANGE ->
+          transaction.addChanges(0, effects.decodeRange().decodeItems().createDeletion());
       case CHECK, CHECK_RANGE, NULL_VAL ->
           throw new VerifyException("a change row has an effect of type=" + effects.getType());
       // A null label makes the compiler require a case for every constant.

@@ -16,12 +16,11 @@ final class CommitApplier {
   private final ShardStore store;
   private final PendingRangeTable pendingRanges;
 
-  
   private final ChangeRecorder changeRecorder;
 
   CommitApplier(ShardStore store, PendingRangeTable pendingRanges, ChangeRecorder changeRecorder) {
-this.store = store;
-this.pendingRanges = pendingRanges;
+    this.store = store;
+    this.pendingRanges = pendingRanges;
     this.changeRecorder = changeRecorder;
   }
 
@@ -48,7 +47,7 @@ this.pendingRanges = pendingRanges;
                 key, timestamp, effects.wrapValue(logPosition), effects.getPreviousKind(), operand);
         case TOMBSTONE -> applyDeletion(key, timestamp, effects.getPreviousKind());
         case DELETE_RANGE -> pendingRanges.addRange(effects.decodeRange(), timestamp);
-        
+
         case TRIM ->
             store.putTrim(
                 key,

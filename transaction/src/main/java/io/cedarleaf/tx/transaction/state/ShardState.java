@@ -67,7 +67,7 @@ public final class ShardState {
     this.pool = pool;
     this.applier = applier;
     this.pendingRanges = new PendingRangeTable(store);
-    
+
     this.feeds = new FeedTable(store);
     this.changeRecorder = new ChangeRecorder(store, feeds, () -> horizon);
     this.commitApplier = new CommitApplier(store, pendingRanges, changeRecorder);
@@ -200,7 +200,7 @@ public final class ShardState {
         tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
       }
       case EXPAND_RANGE -> commitApplier.applyExpansion(command.getExpandRange());
-case FEED -> feeds.applyCommand(command.getFeed(), Math.max(horizon, newestCommitTimestamp));
+      case FEED -> feeds.applyCommand(command.getFeed(), Math.max(horizon, newestCommitTimestamp));
       case ADOPT_LOSS -> applyLoss(command.getAdoptLoss());
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->

@@ -328,7 +328,7 @@ final class FeedChecker {
         FeedTransaction.newBuilder()
             .setId(position.getTransactionId())
             .setCommitTimestamp(position.getCommitTimestamp())
-            .addAllChanges(ModelChanges.sortByKey(changes));
+            .addAllChanges(ModelChanges.normalizeChanges(changes.toList()));
     return (hasOutcome ? transaction.setOutcome(StoredOutcome.getDefaultInstance()) : transaction)
         .build();
   }

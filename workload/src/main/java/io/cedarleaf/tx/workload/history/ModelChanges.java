@@ -2,6 +2,8 @@ package io.cedarleaf.tx.workload.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.Key;
@@ -21,18 +23,65 @@ record ModelChanges(DataModel model) {
       Comparator.comparing((Change change) -> change.getKey().getPartition())
           .thenComparing(change -> change.getKey().getItem());
 
-  /** Only the changes of one key have a defined order. */
-  static List<Change> sortByKey(Stream<Change> changes) {
-    return changes.sorted(KEY_ORDER).toList();
+  /**
+   * Returns a form that is equal for equivalent lists: the merged ranges, and then the other
+   * changes by key, without the deletes that a range covers. A range after another change of its
+   * partition stays as it is.
+   */
+  static List<Change> normalizeChanges(List<Change> changes) {
+    List<ItemRange> ranges = new ArrayList<>();
+    List<Change> others = new ArrayList<>();
+    for (Change change : changes) {
+      String partition = change.getKey().getPartition();
+      if (change.getOperation() == Operation.DELETE_RANGE
+          && others.stream().noneMatch(other -> other.getKey().getPartition().equals(partition))) {
+        ranges.add(ItemRange.of(change));
+      } else if (change.getOperation() != Operation.DELETE
+          || ranges.stream().noneMatch(range -> range.containsKey(change.getKey()))) {
+        others.add(change);
+      }
+    }
+    return Stream.concat(
+            mergeRanges(ranges).stream().map(range -> range.createDeletion().build()),
+            others.stream().sorted(KEY_ORDER))
+        .toList();
   }
 
   /** Returns the net effects of a committed transaction. */
   Stream<Change> streamChanges(TransactionTrace transaction, List<Step> steps) {
-    return steps.stream()
-        .filter(KeyState::isWrite)
-        .map(Step::getKey)
-        .distinct()
-        .flatMap(key -> listChanges(transaction, key).stream());
+    return Stream.concat(
+        steps.stream()
+            .filter(step -> step.getOperation() == Operation.DELETE_RANGE)
+            .map(step -> ItemRange.of(step).createDeletion().build()),
+        steps.stream()
+            .filter(step -> KeyState.isWrite(step) && !StepType.of(step).hasRange())
+            .map(Step::getKey)
+            .distinct()
+            .flatMap(key -> listChanges(transaction, key).stream()));
+  }
+
+  private static List<ItemRange> mergeRanges(List<ItemRange> ranges) {
+    ranges.removeIf(range -> !isBelowEnd(range.start(), range));
+    ranges.sort(
+        Comparator.comparing(ItemRange::partition)
+            .thenComparing(ItemRange::start, ItemRange.ITEM_ORDER));
+    List<ItemRange> merged = new ArrayList<>();
+    for (ItemRange range : ranges) {
+      ItemRange last = merged.isEmpty() ? null : merged.getLast();
+      if (last == null
+          || !last.partition().equals(range.partition())
+          || !(isBelowEnd(range.start(), last) || range.start().equals(last.end()))) {
+        merged.add(range);
+      } else if (!last.end().isEmpty() && isBelowEnd(last.end(), range)) {
+        merged.set(
+            merged.size() - 1, ItemRange.ofBounds(range.partition(), last.start(), range.end()));
+      }
+    }
+    return merged;
+  }
+
+  private static boolean isBelowEnd(String item, ItemRange range) {
+    return range.end().isEmpty() || ItemRange.ITEM_ORDER.compare(item, range.end()) < 0;
   }
 
   /** Returns the record of key at snapshot with all of its entries, or null if it is absent. */

@@ -45,7 +45,12 @@ public final class FeedWorkload {
 
   /** No earlier run on the cluster may have used feedName. */
   public FeedWorkload(
-      CedartxClient client, Scheduler scheduler, String feedName, long seed, Duration maxPause, int maxPageBytes) {
+      CedartxClient client,
+      Scheduler scheduler,
+      String feedName,
+      long seed,
+      Duration maxPause,
+      int maxPageBytes) {
     this.client = client;
     this.scheduler = scheduler;
     this.random = new SplittableRandom(seed);

@@ -1,9 +1,11 @@
 package io.cedarleaf.tx.workload.history.random;
 
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Scheduler;
 import io.cedarleaf.tx.workload.Workload;
+import io.cedarleaf.tx.workload.history.AsyncLoops;
 import io.cedarleaf.tx.workload.history.History;
 import io.cedarleaf.tx.workload.history.RecordedClients;
 import java.io.IOException;
@@ -23,7 +25,7 @@ public final class RandomRun {
 
   private static final Duration MAX_FEED_PAUSE = Duration.ofSeconds(1);
 
-private RandomRun() {}
+  private RandomRun() {}
 
   /**
    * Blocks until the load and the final phase have ended, and returns their history. It includes a
@@ -36,7 +38,13 @@ private RandomRun() {}
       Path historyFile)
       throws IOException {
     return recordHistory(
-        clientOptions, options, duration, historyFile, /* onAllShards= */ false, /* readsFeed= */ true, () -> false);
+        clientOptions,
+        options,
+        duration,
+        historyFile,
+        /* onAllShards= */ false,
+        /* readsFeed= */ true,
+        () -> false);
   }
 
   /**
@@ -52,7 +60,14 @@ private RandomRun() {}
       boolean onAllShards,
       BooleanSupplier isStopped)
       throws IOException {
-    return recordHistory(clientOptions, options, duration, historyFile, onAllShards, /* readsFeed= */ false, isStopped);
+    return recordHistory(
+        clientOptions,
+        options,
+        duration,
+        historyFile,
+        onAllShards,
+        /* readsFeed= */ false,
+        isStopped);
   }
 
   private static History recordHistory(
@@ -87,7 +102,14 @@ private RandomRun() {}
   /** Creates a feed after a tenth of duration, so that its snapshot has records. */
   private static CompletableFuture<Void> readFeedDuring(
       CompletableFuture<Void> load, RecordedClients clients, long seed, Duration duration) {
-    var feed = new FeedWorkload(clients.getClients().getFirst(), clients, "random", seed, MAX_FEED_PAUSE, Limits.MAX_FEED_PAGE_BYTES);
+    var feed =
+        new FeedWorkload(
+            clients.getClients().getFirst(),
+            clients,
+            "random",
+            seed,
+            MAX_FEED_PAUSE,
+            Limits.MAX_FEED_PAGE_BYTES);
     return CompletableFuture.allOf(
         load,
         AsyncLoops.createDelay(clients, duration.toNanos() / 10).thenCompose(_ -> feed.start()),

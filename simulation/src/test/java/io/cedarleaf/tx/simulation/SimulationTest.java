@@ -19,7 +19,8 @@ class SimulationTest {
   /**
    * The first is too rare for the sample. The second needs a digest that no reply returned. The
    * third fails a seed. The fourth needs a larger cluster, as in AggregationTest. The fifth needs a
-   * faulty peer, as in MalformedRecordTest. A feed expires only in DeadConsumerTest. The last needs larger values, as in ChunkTest.
+   * faulty peer, as in MalformedRecordTest. A feed expires only in DeadConsumerTest. The last needs
+   * larger values, as in ChunkTest.
    */
   private static final List<String> EXEMPT_EVENTS =
       List.of(
@@ -37,7 +38,7 @@ class SimulationTest {
   private static final List<String> SIMULATOR_EVENTS =
       List.of(
           "backup_checked",
-"feed_checked",
+          "feed_checked",
           "backup_page_read",
           "demoted_disk_trusted",
           "fault_decommission",

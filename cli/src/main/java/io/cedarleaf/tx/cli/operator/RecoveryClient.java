@@ -42,7 +42,7 @@ final class RecoveryClient {
 
   private static final BinaryOperator<GroupRecovery> MERGER =
       BinaryOperator.maxBy(
-          Comparator.comparing((GroupRecovery r) -> WORST_OUTCOMES_FIRST.indexOf(r.getOutcome()))
+          Comparator.comparingInt((GroupRecovery r) -> WORST_OUTCOMES_FIRST.indexOf(r.getOutcome()))
               .thenComparing(GroupRecovery::getPossibleLoss)
               .thenComparingLong(GroupRecovery::getEarlierLossEpochSeconds));
 

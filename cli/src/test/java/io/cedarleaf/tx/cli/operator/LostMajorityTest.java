@@ -3,9 +3,15 @@ package io.cedarleaf.tx.cli.operator;
 import static io.cedarleaf.tx.cli.operator.LocalCluster.START_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +68,26 @@ class LostMajorityTest {
     processes.getNode(0).kill();
     processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);
     assertNotes(1, "new");
+    assertThat(readExports(1))
+        .filteredOn(line -> line.contains("\"value\":\"lost\""))
+        .hasSizeGreaterThanOrEqualTo(NOTE_COUNT);
+  }
+
+  private List<String> readExports(int nodeId) throws IOException {
+    List<String> lines = new ArrayList<>();
+    Path dataDirectory = cluster.processes.getNode(nodeId).getDataDirectory();
+    for (Path loop : listFiles(dataDirectory, "loop-*")) {
+      for (Path file : listFiles(loop.resolve("log"), "discarded-*.jsonl")) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
+  }
+
+  private static List<Path> listFiles(Path parent, String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(parent, glob)) {
+      return ImmutableList.copyOf(files);
+    }
   }
 
   private void assertCommand(String command, int expectedExitCode, String expectedText) {

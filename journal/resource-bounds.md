@@ -24,13 +24,13 @@ This table comes from the code's limits and from [the manual](../docs/flow-contr
 | Client connections | Descriptors | Half of the limit, and one per 32 KiB of the budget |
 | Peer connections | Descriptors | Two per peer and loop; before the handshake, an eighth of the limit |
 
-The rows are separate limits, and together exceed a heap of 1 GiB. No test fills all of them at once.
+The rows were separate limits, and together exceeded a heap of 1 GiB. Those for calls, intents, head loads, frames between nodes and log entries are now [shares of one budget](memory-pools.md).
 
 These sums have no limit of their own:
 
 | Holder | Grows with |
 |---|---|
-| Validated intents of followers, and those that a new leader inherits | The loops that lead their shards, at up to 128 MiB each |
+| Validated intents up to 4 KiB, and the keys of those that a new leader inherits | The credits of all entry loops, and the earlier leaders |
 | Calls up to 16 KiB from other nodes | The credits of all entry loops |
 | Queued loads of small requests that have timed out | The time for which such requests arrive faster than the disk reads |
 | Unapplied entries of leaders | The groups that the node leads, at 16 MiB and one entry each |

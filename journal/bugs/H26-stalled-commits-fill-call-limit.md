@@ -42,7 +42,7 @@ room is made, and an aborted commit loses its staged steps, as it would at its t
 | A healthy shard whose only call waits 2 s counts as unresponsive | Refuted: its leader answers the probes that an overdue call causes. `commitsWaitForAHealthyShardAtTheLimit` |
 | Abandoned calls stay charged, and their resends are dropped | Confirmed: [H50](H50-abandoned-calls-stay-charged.md) |
 
-## Open: several dead shards or loops
+## Several dead shards or loops
 
 **Found by** an independent tester of the storage fixes, a model, on five processes with two killed, so that 16 of 40 shards had no majority.
 
@@ -51,7 +51,7 @@ room is made, and an aborted commit loses its staged steps, as it would at its t
 
 **Cause.** Each loop measures each shard's silence separately, and starts again after 2 s without a pending call. So each new commit holds the node's limit on staged values for 2 s.
 
-**No fix was built.** Keeping the verdict while no call is pending would abort commits for a shard that has recovered, and each pair of loop and shard would still take 2 s once.
-A fix needs a node-wide record of unresponsive shards, which probes keep current.
+**Fix.** A commit that waits for a silent shard uses no log, so after 150 ms it leaves the node's limit on running commits, and counts toward [one for that shard](../memory-pools.md#awaited-shards).
+Keeping the verdict of 2 s while no call is pending was rejected: it would abort commits for a shard that has recovered, and each pair of loop and shard would still take 2 s once.
 
-**Test.** `StalledCommitTest#admitsAHealthyCommitIfAStagedCommitStartsDuringALongOutage` is the expected failure.
+**Test.** `StalledCommitTest#admitsAHealthyCommitIfAStagedCommitStartsDuringALongOutage` was the expected failure.

@@ -6,12 +6,10 @@
 
 **Cause.** `LeaderIntentLimit` had one sum for all homes, and only its home can resolve an intent.
 
-**Fix.** Up to 64 MiB of the intents of other homes that are older than 2 s do not count. One home never holds more than 64 MiB, so the whole quota remains beside it.
+**First fix.** Up to 64 MiB of the intents of other homes that were older than 2 s did not count. Several dead homes with more than that still reduced the quota.
 
-**Tests.** In `LeaderIntentLimitTest`, `admitsALargeTransactionBesideTheStalledIntentsOfAnotherHome` and `countsTheStalledIntentsOfTheSameHome`, with the patches
-`memory-intent-quota-stalled` and `memory-intent-quota-same-home`.
+**Fix.** A replica can [evict](../intent-eviction.md) an applied intent, so only its keys stay charged to its leader. The exemption is gone.
 
-**Cost.** The leaders of a loop hold up to 128 MiB while a home is stalled, and their followers hold copies.
+**Tests.** `StalledHomesTest`, an expected failure before, and `LeaderIntentLimitTest`.
 
-**Limit.** Several dead homes with more than 64 MiB on one loop still reduce its quota by the excess. A new leader counts inherited intents for 2 s.
-Any bound on memory leaves this; like the rest of X10, it needs intents whose values stay on disk. `StalledHomesTest` is the expected failure.
+**Limit.** A leader needs the keys of undecided transactions in memory. About 40 MiB of keys, or a twenty-fourth of a larger heap, still make its node refuse large intents.

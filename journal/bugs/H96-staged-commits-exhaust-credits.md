@@ -8,6 +8,13 @@
 
 A scripted scenario showed a second cause, with inline steps. A request acquires its credits only after its last queue, and does not check the earlier ones again. While the dead shard had a free credit, 224 commits passed its queue and waited for the home's credits. All of them then started, and held the healthy shard's maximum of 256 together with 32 earlier ones. This was not tried on real processes.
 
-**Fix.** None was attempted; the bug is open. The entry loop does not know the shards of staged steps, so charging them needs a protocol change. Releasing the credits of commits that wait long would remove the bound on started requests that overload control relies on.
+**Fix.** The home knows the shards. Once one has not answered for 2 s, a loop keeps 128 calls waiting for it, and refuses further commits whose steps there are all staged.
+For the second cause, a request that has waited returns to an earlier queue if that has no credit and its shard does not answer.
 
-**Test.** `StalledCommitTest#admitsAHealthyCommitWhileManySmallStagedCommitsWait` is an expected failure, with at most 256 credits. `#admitsAHealthyCommitWhileManySmallInlineCommitsWait` is its control, and passes. The second cause has no test.
+| Rejected | Why |
+|---|---|
+| Releasing the credits of commits that wait long | It removes the bound on started requests that overload control relies on |
+| A queue of credits for all commits with digests | The stalled ones would block every staged save of that loop |
+| Refusing inline commits at the home too | They wait at their entry without cost, and should outlast an outage within their timeout |
+
+**Tests.** In `StalledCommitTest`, `admitsAHealthyCommitWhileManySmallStagedCommitsWait`, an expected failure before, and `admitsAHealthyCommitAfterManyHavePassedTheQueueOfTheSilentShard`.

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.random.RandomGenerator;
 /** One start of a node: its production event loops, and the threads that they would run on. */
 final class SimulatedProcess {
   private static final long MAX_TASK_DELAY_NANOS = 100_000;
+  private static final long HEAP_BYTES = 1L << 30;
   private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 50;
 
   private final SimulatedCluster cluster;
@@ -26,6 +28,7 @@ final class SimulatedProcess {
   private final EventQueue events;
   private final RandomGenerator random;
   private final long clockOriginNanos;
+  private final NodeMemoryBudget budget = NodeMemoryBudget.createForProcess(HEAP_BYTES, HEAP_BYTES);
   private final List<NodeLoop> loops = new ArrayList<>();
   private final List<Environment> environments = new ArrayList<>();
   private final List<Runnable> pausedTasks = new ArrayList<>();
@@ -256,6 +259,11 @@ final class SimulatedProcess {
     @Override
     public boolean poisonsMemory() {
       return true;
+    }
+
+    @Override
+    public NodeMemoryBudget getMemoryBudget() {
+      return budget;
     }
 
     @Override

@@ -59,9 +59,6 @@ class FollowerIntentTest extends ScriptedTest {
   @DetectsMutation(
       name = "intent-eviction",
       rule = "Above its loop's limit, a replica leaves its large intents to the store.")
-  @DetectsMutation(
-      name = "intent-eviction-load",
-      rule = "An evicted intent is loaded before the entry that commits it is applied.")
   void boundsTheIntentsThatSeveralLeadersReplicateToOneNode() {
     for (SimulatedNode node : cluster.getNodes()) {
       assertThat(countIntents(node)).isEqualTo(SHARD_COUNT);

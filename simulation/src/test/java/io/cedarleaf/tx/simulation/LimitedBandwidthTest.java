@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.server.frame.ChunkHeader;
 import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.frame.RecordKind;
@@ -19,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values of the largest size, between three nodes that each send 100 Mbit/s. Node 0 leads. */
 class LimitedBandwidthTest extends ScriptedTest {
@@ -67,7 +70,8 @@ class LimitedBandwidthTest extends ScriptedTest {
     cluster.waitUntilReady();
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {2 << 20, Limits.MAX_VALUE_BYTES})
   @DetectsMutation(name = "chunk-window", rule = "Few chunks are unacknowledged on a slow link.")
   @DetectsMutation(
       name = "chunk-heartbeat",
@@ -75,11 +79,12 @@ class LimitedBandwidthTest extends ScriptedTest {
   @DetectsMutation(
       name = "chunk-entry-order",
       rule = "No entry overtakes a large request of its group.")
-  void largeCommitCausesNoElection() {
+  void largeCommitCausesNoElection(int valueBytes) {
     long leadershipCount = getEventCount("leadership_started");
     cluster.getNetwork().setFrameObserver(this::delayFrame);
 
-    var commit = cluster.sendRequest(0, createPut());
+    Step put = Steps.put(getKey(0, "attachment"), VALUE.substring(0, valueBytes), Versions.ANY);
+    var commit = cluster.sendRequest(0, createCommit(0, put));
     cluster.runFor(Duration.ofMillis(100));
     var laterCommit = cluster.sendRequest(0, createAdd(0));
     cluster.runFor(TIMEOUT);
@@ -87,7 +92,7 @@ class LimitedBandwidthTest extends ScriptedTest {
     assertCommitted(commit.join());
     assertCommitted(laterCommit.join());
 
-    assertThat(sentBytes).isBetween(2L * VALUE.size(), 2L * VALUE.size() + (1 << 20));
+    assertThat(sentBytes).isBetween(2L * valueBytes, 2L * valueBytes + (1 << 20));
     assertThat(getEventCount("leadership_started")).as("leaderships").isEqualTo(leadershipCount);
   }
 

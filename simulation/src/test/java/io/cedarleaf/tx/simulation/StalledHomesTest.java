@@ -6,7 +6,6 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import org.junit.jupiter.api.Test;
@@ -36,8 +35,7 @@ class StalledHomesTest extends ScriptedTest {
         cluster.waitFor(cluster.sendRequest(HEALTHY_HOME, createLargeCommit(HEALTHY_HOME)));
 
     replies.stop();
-    KnownBug.expectFailure(
-        "H62", "undecided transactions hold the memory", () -> assertCommitted(response));
+    assertCommitted(response);
   }
 
   private Request createLargeCommit(int home) {

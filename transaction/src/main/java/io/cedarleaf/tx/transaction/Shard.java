@@ -5,7 +5,6 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.shard.ShardStore;
-import io.cedarleaf.tx.transaction.participant.LeaderIntentLimit;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
@@ -18,7 +17,7 @@ import io.cedarleaf.tx.transaction.state.IntentTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.state.ShardState;
-import io.cedarleaf.tx.transaction.state.StagingReservations;
+import io.cedarleaf.tx.transaction.state.StagingAdmission;
 import io.cedarleaf.tx.transaction.state.UnresolvedTransactions;
 import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.List;
@@ -55,7 +54,6 @@ final class Shard implements GroupReplica {
       int shard,
       ProtocolContext context,
       LoopScratch scratch,
-      LeaderIntentLimit intentLimit,
       ShardRpcClient rpcClient,
       TimestampClient timestampClient,
       ReplicatedLog log,
@@ -75,8 +73,7 @@ final class Shard implements GroupReplica {
         term ->
             new ShardLeader(
                 new Leadership(shard, term, context, rpcClient, timestampClient, log, store, state),
-                scratch,
-                intentLimit);
+                scratch);
   }
 
   @Override
@@ -145,7 +142,7 @@ final class Shard implements GroupReplica {
       leader.stop();
       leader = null;
       // mutation memory-remote-call-leadership: delete statement
-      messenger.remoteCalls.releaseGroup(shard);
+      messenger.callReservations.releaseGroup(shard);
     }
   }
 
@@ -202,7 +199,7 @@ final class Shard implements GroupReplica {
     if (leader != null
         && leader.isServing()
         && (!responder.isWrite() || message.getTerm() >= leader.getTerm())) {
-      if (messenger.remoteCalls.tryAdmitCall(message, responder)) {
+      if (messenger.callReservations.tryAdmitCall(message, responder)) {
         leader.handleCall(message, responder);
       }
     } else {
@@ -239,7 +236,7 @@ final class Shard implements GroupReplica {
       leader.tick();
       // The data of an expired call stays in memory until its proposal is applied.
       if (context.congestion.getUnappliedBytes() < MAX_SMALL_BACKLOG_BYTES) {
-        messenger.remoteCalls.releaseExpiredCalls(shard);
+        messenger.callReservations.releaseExpiredCalls(shard);
       }
     } else if (context.environment.getMemoryBudget().isStagedShareFull()) {
       reportStagingFull();
@@ -249,7 +246,7 @@ final class Shard implements GroupReplica {
   /** A follower must accept every entry, and its leader's node may hold fewer staged steps. */
   private void reportStagingFull() {
     if (log.getLeaderId() >= 0 && context.hasPassed(nextStagingReportNanos)) {
-      nextStagingReportNanos = context.getDeadlineNanos(StagingReservations.REPORT_INTERVAL_MILLIS);
+      nextStagingReportNanos = context.getDeadlineNanos(StagingAdmission.REPORT_INTERVAL_MILLIS);
       Call report = Call.newBuilder().setReportStagingFull(context.environment.getNodeId()).build();
       messenger.sendCall(log.getLeaderId(), shard, context.allocateCallId(), report);
     }

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.coordinator.Inspection;
-import io.cedarleaf.tx.transaction.coordinator.InspectionCharges;
 import io.cedarleaf.tx.transaction.coordinator.ParticipantResolver;
 import io.cedarleaf.tx.transaction.coordinator.SettleRequestHandler;
 import io.cedarleaf.tx.transaction.coordinator.Stager;
@@ -17,7 +16,6 @@ import io.cedarleaf.tx.transaction.maintenance.AbortDetailEraser;
 import io.cedarleaf.tx.transaction.maintenance.FeedHandler;
 import io.cedarleaf.tx.transaction.maintenance.Maintainer;
 import io.cedarleaf.tx.transaction.maintenance.OutcomePurger;
-import io.cedarleaf.tx.transaction.participant.LeaderIntentLimit;
 import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -43,12 +41,10 @@ final class ShardLeader {
   private final Validator validator;
   private final StatusTable records;
   private final Coordinator coordinator;
-  private final InspectionCharges inspectionCharges;
   private final ParticipantResolver resolver;
   private final SettleRequestHandler settleHandler;
   private final Stager stager;
   private final Participant participant;
-  private final LeaderIntentLimit intentLimit;
   private final Reader reader;
   private final Sweeper sweeper;
   private final Maintainer maintainer;
@@ -62,18 +58,16 @@ final class ShardLeader {
   /** This leader has no floor, and has requested no oracle timestamp for one. */
   private boolean needsFloor;
 
-  ShardLeader(Leadership leadership, LoopScratch scratch, LeaderIntentLimit intentLimit) {
-    this.intentLimit = intentLimit;
+  ShardLeader(Leadership leadership, LoopScratch scratch) {
     this.leadership = leadership;
     this.proposers = leadership.proposals::takeProposer;
     this.validator = new Validator(leadership, scratch.validations);
     this.records = new StatusTable(leadership);
     this.resolver = new ParticipantResolver(leadership);
-    inspectionCharges = new InspectionCharges(leadership.context);
     this.coordinator = new Coordinator(leadership, records, validator, validator.claims, resolver);
     this.settleHandler = new SettleRequestHandler(leadership, records);
     this.stager = new Stager(leadership, records);
-    this.participant = new Participant(validator, intentLimit);
+    this.participant = new Participant(validator);
     this.reader = new Reader(validator, scratch.reads);
     this.feedHandler = new FeedHandler(leadership);
     this.sweeper = new Sweeper(validator, coordinator, participant, feedHandler);
@@ -84,7 +78,6 @@ final class ShardLeader {
 
   /** Every entry of earlier terms must have been applied. */
   void start() {
-    intentLimit.addTable(validator.claims);
     leadership.timestampClient.reportUsedTimestamp(leadership.state.getNewestCommitTimestamp());
     // mutation transaction-ceiling-used-timestamp: delete statement
     leadership.timestampClient.reportUsedTimestamp(
@@ -153,7 +146,8 @@ final class ShardLeader {
             stored.priority(),
             stored.minCommitTimestamp(),
             effects,
-            stored.effectsLength());
+            stored.effectsLength(),
+            validator.claims.createReservation(stored.effectsLength()));
     intent.onApplied(logIndex);
     validator.settler.settleIntent(intent);
   }
@@ -168,10 +162,6 @@ final class ShardLeader {
 
   void stop() {
     leadership.stop();
-    coordinator.stop();
-    // mutation memory-intent-quota-release: delete statement
-    intentLimit.removeTable(validator.claims);
-    inspectionCharges.releaseAll();
     addUnappliedBytes(-unappliedBytes);
   }
 
@@ -253,7 +243,7 @@ final class ShardLeader {
       case FIND_ORPHANED_INTENTS ->
           stager.findOrphanedIntents(call.getFindOrphanedIntents().getIdsList(), responder);
       case REPORT_STAGING_FULL ->
-          leadership.stagingReservations.recordFullFollower(call.getReportStagingFull());
+          leadership.stagingAdmission.recordFullFollower(call.getReportStagingFull());
       case FAIL_STALLED_VALIDATION ->
           participant.failStalledValidation(call.getFailStalledValidation());
       case POLL_WRITES -> leadership.recentWrites.handlePoll(call.getPollWrites(), responder);
@@ -276,13 +266,7 @@ final class ShardLeader {
               timeoutMillis,
               responder::sendResponse);
       case INSPECT ->
-          new Inspection(
-                  leadership,
-                  records,
-                  inspectionCharges,
-                  request.getInspect(),
-                  timeoutMillis,
-                  responder)
+          new Inspection(leadership, records, request.getInspect(), timeoutMillis, responder)
               .start();
       case SCAN -> reader.startScan(request.getScan(), timeoutMillis, responder);
       case MAINTENANCE ->
@@ -297,7 +281,7 @@ final class ShardLeader {
     releaseScratchMemory();
     if (serving) {
       records.checkDeadlines();
-      if (leadership.rpcClient.messenger.remoteCalls.isContended()) {
+      if (leadership.context.memory.isContended()) {
         // mutation memory-stalled-commits: delete statement
         coordinator.abortStalledCommits();
         // mutation memory-stalled-stagings: delete statement
@@ -306,7 +290,6 @@ final class ShardLeader {
         participant.failStalledValidations();
       }
       coordinator.tick();
-      inspectionCharges.releaseExpired();
       resolver.tick();
       validator.settler.tick();
       validator.reruns.tick();

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.gateway.ResponseSink;
-import io.cedarleaf.tx.transaction.participant.LeaderIntentLimit;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
@@ -44,7 +43,6 @@ public final class TransactionService {
   private final UnsafeBuffer receivedBytes = BufferViews.createView();
   private final TransactionMessage receivedMessage = new TransactionMessage();
   private final LoopScratch scratch = new LoopScratch();
-  private final LeaderIntentLimit intentLimit = new LeaderIntentLimit();
   private final BitSet groupsWithDataLoss = new BitSet();
   private final int[] callCountsByGroup;
 
@@ -63,8 +61,7 @@ public final class TransactionService {
     GroupReplica replica =
         group == context.shardMap.getMetadataGroup()
             ? new Oracle(group, context, log, store)
-            : new Shard(
-                group, context, scratch, intentLimit, rpcClient, timestampClient, log, store);
+            : new Shard(group, context, scratch, rpcClient, timestampClient, log, store);
     replicas.put(group, replica);
     return replica;
   }
@@ -193,6 +190,7 @@ public final class TransactionService {
   /** Must be called every TICK_INTERVAL_NANOS. */
   public void tick() {
     scratch.releaseMemory();
+    context.memory.tick();
     gateway.tick();
     rpcClient.tick();
     timestampClient.tick();

@@ -29,6 +29,11 @@ import org.junit.jupiter.api.Test;
 
 /** The cost and the size of results at the limits of a request. */
 class LargeRequestTest extends Scenario {
+  @Override
+  long getBudgetBytes() {
+    return 1L << 30;
+  }
+
   private static final int SMALL_STEP_COUNT = 500;
 
   @Test

@@ -13,14 +13,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The home OTHER is slow to decide, and its intents fill the quota of the shard PARTICIPANT. */
+/**
+ * The home OTHER is slow to decide, and the keys of its intents fill the share on the shard
+ * PARTICIPANT.
+ */
 class LeaderIntentLimitTest extends Scenario {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[4 << 20]);
-  private static final int FITTING_INTENT_COUNT = 11;
+  private static final int FITTING_INTENT_COUNT = 10;
 
   private final TestGroup slowHome = cluster.getGroup(OTHER);
 
   @Test
+  @DetectsMutation(
+      name = "memory-intent-quota",
+      rule = "The leaders of a node hold a bounded size of validated intents.")
   void refusesALargeIntentUntilOthersAreResolved() {
     List<PendingResponse> commits = fillQuota();
 
@@ -56,8 +62,8 @@ class LeaderIntentLimitTest extends Scenario {
 
   @Test
   @DetectsMutation(
-      name = "memory-intent-quota-release",
-      rule = "The intents of an ended leadership leave the quota.")
+      name = "memory-leadership-reservations",
+      rule = "The reservations of a leadership end with it.")
   void countsInheritedIntentsOnce() {
     List<PendingResponse> commits = fillQuota();
     TestReplica leader = participant.getLeader();
@@ -76,44 +82,28 @@ class LeaderIntentLimitTest extends Scenario {
 
   @Test
   @DetectsMutation(
-      name = "memory-intent-quota-stalled",
-      rule = "The stalled intents of one home leave room for other homes.")
-  void admitsALargeTransactionBesideTheStalledIntentsOfAnotherHome() {
-    fillQuota();
-    cluster.advanceMillis(2_100);
+      name = "memory-intent-values",
+      rule = "The values of an applied intent do not count toward its leader's share.")
+  void admitsALargeTransactionBesideTheUndecidedValuesOfOthers() {
+    slowHome.holdCommits();
+    for (int index = 0; index < FITTING_INTENT_COUNT; index++) {
+      var _ = startCommit(OTHER, put(createKey(PARTICIPANT, "item" + index), VALUE, ANY));
+    }
 
+    assertThat(participant.getLeader().getStatus().getValidatedIntentCount())
+        .isEqualTo(FITTING_INTENT_COUNT);
     commit(
         HOME,
         IntStream.range(0, 7)
             .mapToObj(index -> put(createKey(PARTICIPANT, "large" + index), VALUE, ANY))
             .toArray(Step[]::new));
-
-    assertThat(participant.getLeader().getStatus().getValidatedIntentCount())
-        .isGreaterThanOrEqualTo(FITTING_INTENT_COUNT);
-  }
-
-  @Test
-  @DetectsMutation(
-      name = "memory-intent-quota-same-home",
-      rule = "The stalled intents of a home count toward its own quota.")
-  void countsTheStalledIntentsOfTheSameHome() {
-    fillQuota();
-    cluster.advanceMillis(2_100);
-
-    // The home would drop a further large call from another node.
-    var _ = submit(slowHome.getLeader().node, createCommit(createId(OTHER), put(KEY, VALUE, ANY)));
-
-    assertThat(participant.getLeader().getStatus().getValidatedIntentCount())
-        .isEqualTo(FITTING_INTENT_COUNT);
   }
 
   private List<PendingResponse> fillQuota() {
     slowHome.holdCommits();
     List<PendingResponse> commits =
         IntStream.range(0, FITTING_INTENT_COUNT)
-            .mapToObj(
-                index ->
-                    startCommit(OTHER, put(createKey(PARTICIPANT, "item" + index), VALUE, ANY)))
+            .mapToObj(index -> startCommit(OTHER, createLongKeyPuts(index + "/", VALUE.size())))
             .toList();
     assertThat(participant.getLeader().getStatus().getValidatedIntentCount())
         .isEqualTo(FITTING_INTENT_COUNT);

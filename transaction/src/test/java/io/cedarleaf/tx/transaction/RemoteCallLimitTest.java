@@ -270,21 +270,6 @@ class RemoteCallLimitTest extends Scenario {
     assertThat(read(createKey(PARTICIPANT, "item0")).getValue()).isEqualTo(NEW);
   }
 
-  @Test
-  @DetectsMutation(
-      name = "memory-intent-quota",
-      rule = "The leaders of a loop hold a bounded size of validated intents.")
-  void participantBoundsTheIntentsOfSeveralUndecidedHomes() {
-    home.holdCommits();
-    cluster.getGroup(OTHER).holdCommits();
-
-    startCommits(index -> index % 2 == 0 ? HOME : OTHER);
-
-    long intentBytes =
-        (long) participant.getLeader().getStatus().getValidatedIntentCount() * VALUE.size();
-    assertThat(intentBytes).isLessThanOrEqualTo(64 << 20);
-  }
-
   private void assertBoundedUntilCommitted(IntUnaryOperator homeByIndex) {
     participant.holdCommits();
     List<PendingResponse> commits = startCommits(homeByIndex);

@@ -12,7 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -38,6 +40,7 @@ import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /** A cluster, one key on each shard, and a client's requests. */
 abstract class Scenario {
@@ -92,6 +95,19 @@ abstract class Scenario {
   static Request.Builder createRead(long snapshot, Key... keys) {
     return Request.newBuilder()
         .setRead(ReadRequest.newBuilder().setSnapshot(snapshot).addAllKeys(List.of(keys)));
+  }
+
+  /** Returns steps on the shard PARTICIPANT whose keys have about sizeBytes in all. */
+  static Step[] createLongKeyPuts(String prefix, int sizeBytes) {
+    String padding = "k".repeat(4_000);
+    return IntStream.range(0, sizeBytes / 4_096)
+        .mapToObj(
+            index ->
+                Steps.put(
+                    createKey(PARTICIPANT, prefix + index + padding),
+                    ByteString.EMPTY,
+                    Versions.ANY))
+        .toArray(Step[]::new);
   }
 
   static Step createReference(Step step) {

@@ -30,7 +30,7 @@ public final class TestCluster {
 
   private static final int REPLICA_COUNT = 3;
   private static final int MAX_TURN_COUNT = 100_000;
-  static final long DEFAULT_BUDGET_BYTES = 1L << 30;
+  static final long DEFAULT_BUDGET_BYTES = (1L << 30) / 3;
   private static final long CHECKPOINT_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
 
   final long budgetBytes;

@@ -168,7 +168,7 @@ public final class NodeLoop implements AutoCloseable {
             context, environment, frameBatcher, localFrames, disk.getMarks());
     mapAgent = new MapAgent(membershipEnvironment, map);
     var moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
-    intentMemory = new IntentMemory(options.raft());
+    intentMemory = new IntentMemory(context.getEntryMemory());
     replicaSet =
         new ReplicaSet(
             context, disk, snapshotReceiver, exporter, new ReplicaHost(), replicasByGroup);
@@ -408,6 +408,7 @@ public final class NodeLoop implements AutoCloseable {
   private void tick() {
     TickTimer timer = context.getTimer();
     context.schedule(timer.beginTick(context.getNowNanos()), this::tick);
+    context.getEntryMemory().updateReservation(disk.getLog().getBacklogBytes(), getIntentBytes());
     for (LoopComponent component : components) {
       component.tick(timer.getTickNumber());
     }

@@ -89,8 +89,8 @@ public final class NodeMonitor {
   private void registerBudgetMetrics(NodeMemoryBudget budget) {
     GaugeWithCallback.builder()
         .name("cedartx_memory_budget_limit_bytes")
-        .help("The memory that clients can make the node hold")
-        .callback(gauge -> gauge.call((double) budget.getLimitBytes()))
+        .help("The memory that requests and replication can make the node hold")
+        .callback(gauge -> gauge.call((double) budget.getTotalBytes()))
         .register(registry);
     GaugeWithCallback.builder()
         .name("cedartx_memory_budget_used_bytes")

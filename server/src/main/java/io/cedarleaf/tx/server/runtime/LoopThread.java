@@ -497,6 +497,7 @@ public final class LoopThread
         security,
         hello,
         () -> LinkTimeouts.computeForCluster(maps.getMap().getNodesCount()),
+        budget,
         this);
   }
 

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.server.frame.FrameLayout;
 import io.cedarleaf.tx.server.frame.FrameReader;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelException;
@@ -28,6 +30,9 @@ public abstract class FrameChannel extends MessageChannel {
   static final int MAX_QUEUED_BYTES = 64 << 20;
   private static final int CHECK_INTERVAL_MILLIS = 250;
 
+  /** Every queue may hold this much, so that slow peers displace no heartbeat to another. */
+  private static final int MAX_UNCHARGED_BYTES = 2 << 20;
+
   /** Fewer frames need no answer, which would double the packets of sparse traffic. */
   static final int FRAMES_PER_ANSWER = 4;
 
@@ -35,6 +40,9 @@ public abstract class FrameChannel extends MessageChannel {
   private final FrameReader validator = new FrameReader();
   private final FrameChecksums checksums = new FrameChecksums();
   private final RetransmissionMeter retransmissions = new RetransmissionMeter();
+
+  /** That of the link which sends on this channel. Without one, it sends only empty answers. */
+  NodeMemoryBudget budget = NodeMemoryBudget.UNLIMITED;
 
   private @Nullable FrameListener receiver;
   private boolean answerDue;
@@ -173,28 +181,42 @@ public abstract class FrameChannel extends MessageChannel {
   }
 
   private boolean queueIfWritable(ByteBuf frame) {
-    int reservedBytes =
-        getChannel().isWritable()
-            ? SendQueueLimit.tryReserve(
-                frame.readableBytes(), MAX_QUEUED_BYTES - getChannel().bytesBeforeUnwritable())
-            : -1;
-    if (reservedBytes < 0) {
+    long queuedBytes = MAX_QUEUED_BYTES - getChannel().bytesBeforeUnwritable();
+    int sizeBytes = frame.readableBytes();
+    int chargeBytes = getChargeBytes(sizeBytes, queuedBytes);
+    if (!getChannel().isWritable() || !tryCharge(chargeBytes, queuedBytes)) {
       frame.release();
       return false;
     }
     answerDue = false;
     framesReceivedSinceOutput = 0;
-    retransmissions.countFrame(frame.readableBytes());
-    if (reservedBytes == 0) {
+    retransmissions.countFrame(sizeBytes);
+    if (chargeBytes == 0) {
       queueMessage(frame);
     } else {
       var _ =
           getChannel()
               .write(frame)
-              .addListener(_ -> SendQueueLimit.releaseBytes(reservedBytes))
+              .addListener(_ -> releaseCharge(chargeBytes))
               .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
     return true;
+  }
+
+  /** Returns the charge for a frame of sizeBytes that waits behind queuedBytes. */
+  static int getChargeBytes(int sizeBytes, long queuedBytes) {
+    return queuedBytes + sizeBytes <= MAX_UNCHARGED_BYTES ? 0 : sizeBytes;
+  }
+
+  /** The whole queue is the holder, so the longest ones are refused first. */
+  final boolean tryCharge(int chargeBytes, long queuedBytes) {
+    // mutation bound-send-queues: replace `chargeBytes == 0` with `true`
+    return chargeBytes == 0
+        || budget.tryCharge(Use.SENT_FRAMES, chargeBytes, queuedBytes + chargeBytes);
+  }
+
+  final void releaseCharge(long chargeBytes) {
+    budget.release(Use.SENT_FRAMES, chargeBytes);
   }
 
   private void scheduleCheck() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cedarleaf.tx.server.frame.FrameLayout;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ConnectTimeoutException;
@@ -34,6 +35,7 @@ public final class PeerLink {
   private final Hello hello;
   private final Supplier<LinkTimeouts> timeouts;
   private final FrameChannel.FrameListener receiver;
+  private final NodeMemoryBudget linkBudget;
   private final FrameChecksums checksums = new FrameChecksums();
   private @Nullable FrameChannel acceptedChannel;
   private @Nullable Connection connection;
@@ -48,7 +50,9 @@ public final class PeerLink {
       PeerSecurity security,
       Hello hello,
       Supplier<LinkTimeouts> timeouts,
+      NodeMemoryBudget budget,
       FrameChannel.FrameListener receiver) {
+    this.linkBudget = budget;
     this.receiver = receiver;
     this.timeouts = timeouts;
     this.security = security;
@@ -59,6 +63,7 @@ public final class PeerLink {
 
   /** Lets the link send on a connection that the other end has opened. */
   public void adoptChannel(FrameChannel channel) {
+    channel.budget = linkBudget;
     acceptedChannel = channel;
   }
 
@@ -124,17 +129,16 @@ public final class PeerLink {
 
     Connection() {
       super(timeouts.get());
+      budget = linkBudget;
     }
 
     boolean sendFrame(ByteBuf frame) {
       if (isEstablished()) {
         return writeFrame(frame);
       }
-      int reservedBytes =
-          bytesBeforeHandshake > MAX_QUEUED_BYTES
-              ? -1
-              : SendQueueLimit.tryReserve(frame.readableBytes(), bytesBeforeHandshake);
-      if (reservedBytes < 0) {
+      int reservedBytes = getChargeBytes(frame.readableBytes(), bytesBeforeHandshake);
+      if (bytesBeforeHandshake > MAX_QUEUED_BYTES
+          || !tryCharge(reservedBytes, bytesBeforeHandshake)) {
         frame.release();
         return false;
       }
@@ -196,7 +200,7 @@ public final class PeerLink {
     }
 
     private void releaseReservedBytes() {
-      SendQueueLimit.releaseBytes(reservedBytesBeforeHandshake);
+      releaseCharge(reservedBytesBeforeHandshake);
       reservedBytesBeforeHandshake = 0;
     }
 

@@ -19,6 +19,8 @@ import io.cedarleaf.tx.server.frame.RecordRoute;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -88,6 +90,7 @@ class TransportTest {
   private final EventLoop sender = Sockets.createEventLoop("sender").next();
   private final List<Receiver> receivers = List.of(new Receiver(), new Receiver());
   private final BlockingQueue<FrameCopy> returnedFrames = new LinkedBlockingQueue<>();
+  private final NodeMemoryBudget budget = NodeMemoryBudget.createForProcess(384 << 20, 384 << 20);
   private PeerServer server;
   private int port;
   private LinkTimeouts timeouts = LinkTimeouts.computeForCluster(2);
@@ -136,6 +139,7 @@ class TransportTest {
             PeerSecurity.NONE,
             hello,
             () -> timeouts,
+            budget,
             frame -> returnedFrames.add(FrameCopy.decodeFrame(frame))),
         createFrame(1));
     Receiver receiver = receivers.get(1);
@@ -145,7 +149,13 @@ class TransportTest {
     Hello reverseHello = hello.toBuilder().setSourceNodeId(0).setTargetNodeId(1).build();
     var reverse =
         new PeerLink(
-            receiver.eventLoop, address, PeerSecurity.NONE, reverseHello, () -> timeouts, _ -> {});
+            receiver.eventLoop,
+            address,
+            PeerSecurity.NONE,
+            reverseHello,
+            () -> timeouts,
+            budget,
+            _ -> {});
     receiver.eventLoop.execute(
         () -> {
           reverse.adoptChannel(channel);
@@ -223,7 +233,13 @@ class TransportTest {
       Hello hello = HELLO.toBuilder().setSourceNodeId(nodeId).build();
       sendFrame(
           new PeerLink(
-              sender, "127.0.0.1:" + port, PeerSecurity.NONE, hello, () -> largeTimeouts, _ -> {}),
+              sender,
+              "127.0.0.1:" + port,
+              PeerSecurity.NONE,
+              hello,
+              () -> largeTimeouts,
+              budget,
+              _ -> {}),
           frame);
     }
     for (int count = 0; count < nodeCount; count++) {
@@ -270,6 +286,7 @@ class TransportTest {
               PeerSecurity.NONE,
               HELLO,
               () -> timeouts,
+              budget,
               _ -> {});
       FrameCopy frame = createFrame(1);
       receiver.eventLoop.execute(
@@ -299,11 +316,9 @@ class TransportTest {
       rule = "The long send queues of a process have a bounded sum.")
   void boundsTheSumOfTheQueuesToPeersThatDoNotRead() throws Exception {
     long roomBytes = 96 << 20;
-    long occupiedBytes = SendQueueLimit.MAX_BYTES - roomBytes;
     timeouts = new LinkTimeouts(60_000, 50, 60_000);
     FrameCopy large = createFrame(1 << 20);
     List<Socket> peers = new ArrayList<>();
-    SendQueueLimit.releaseBytes(-occupiedBytes);
     try (var listener = new ServerSocket(0, 16, LOOPBACK)) {
       listener.setReceiveBufferSize(64 << 10);
       long queuedBytes = 0;
@@ -324,12 +339,11 @@ class TransportTest {
       assertThat(queuedBytes).isBetween(roomBytes / 2, roomBytes + 8L * (8 << 20));
       sendUntilReceived(createLink(port), createFrame(1 << 20));
     } finally {
-      SendQueueLimit.releaseBytes(occupiedBytes);
       for (Socket peer : peers) {
         peer.close();
       }
     }
-    while (SendQueueLimit.getUsedBytes() != 0) {
+    while (budget.getUsedBytes(Use.SENT_FRAMES) != 0) {
       Thread.sleep(10);
     }
   }
@@ -521,7 +535,8 @@ class TransportTest {
       name = "port-malformed-address",
       rule = "A malformed address in the map does not throw on an event loop.")
   void treatsAMalformedAddressAsUnreachable(String address) throws Exception {
-    var link = new PeerLink(sender, address, PeerSecurity.NONE, HELLO, () -> timeouts, _ -> {});
+    var link =
+        new PeerLink(sender, address, PeerSecurity.NONE, HELLO, () -> timeouts, budget, _ -> {});
     assertThatCode(() -> sendFrame(link, createFrame(1))).doesNotThrowAnyException();
     assertThat(server.describePeer(address))
         .failsWithin(30, SECONDS)
@@ -551,6 +566,7 @@ class TransportTest {
         PeerSecurity.NONE,
         hello,
         () -> timeouts,
+        budget,
         frame -> returnedFrames.add(FrameCopy.decodeFrame(frame)));
   }
 

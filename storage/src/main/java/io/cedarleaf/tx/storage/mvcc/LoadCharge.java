@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.mvcc;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 
@@ -18,10 +19,11 @@ public final class LoadCharge {
 
   private final NodeMemoryBudget budget;
   private long sizeBytes;
-  private long chargedBytes;
+  private final MemoryReservation reservation;
 
   public LoadCharge(NodeMemoryBudget budget) {
     this.budget = budget;
+    this.reservation = new MemoryReservation(budget, Use.LOADS);
   }
 
   /** Throws OVERLOADED if the budget has no room for addedBytes more of the result. */
@@ -31,21 +33,20 @@ public final class LoadCharge {
   }
 
   private void raiseCharge(long requiredBytes) {
+    long chargedBytes = reservation.getSizeBytes();
     if (requiredBytes <= chargedBytes) {
       return;
     }
     // A small result is charged less than twice its requirement.
     long incrementBytes = Math.min(chargedBytes, MIN_INCREMENT_BYTES);
     long totalBytes = budget.capCharge(Math.max(requiredBytes, chargedBytes + incrementBytes));
-    if (!budget.tryCharge(Use.LOADS, totalBytes - chargedBytes, totalBytes)) {
+    if (!reservation.tryResize(totalBytes)) {
       throw new InvalidRequestException(
           RefusalCode.OVERLOADED, budget.describeShortage("the result"));
     }
-    chargedBytes = totalBytes;
   }
 
   public void release() {
-    budget.release(Use.LOADS, chargedBytes);
-    chargedBytes = 0;
+    reservation.release();
   }
 }

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
@@ -38,6 +41,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +96,11 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     @Override
     protected boolean isActive() {
       return Commit.this.isActive();
+    }
+
+    @Override
+    protected long getHeldBytes() {
+      return request.reservation == null ? 0 : request.reservation.getSizeBytes();
     }
 
     @Override
@@ -315,7 +325,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
       Refusal refusal = reply.getResponse().getRefusal();
       if (refusal.getCode() == RefusalCode.OVERLOADED && !refusal.hasContendedKey()) {
         // mutation memory-stalled-participant-refusal: delete statement
-        leadership.context.environment.getMemoryBudget().recordCommitRefusal();
+        leadership.context.environment.getMemoryBudget().countRefusal(Use.COMMITS);
       }
       confirmRefusal(reply.getResponse());
     } else if (request.clientTimestamp > leadership.timestampClient.getNewestTimestamp()) {
@@ -415,6 +425,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   @Override
   public void onApplied(long index) {
     finishStage(CommitStage.REPLICATION);
+    releaseReservation();
     leadership.context.countEvent(Event.COMMITTED);
     long commitTimestamp = requireNonNull(homeIntent).minCommitTimestamp;
     claims.commitIntent(homeIntent, commitTimestamp);
@@ -438,6 +449,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   @Override
   public void onExpired() {
     claims.releaseClaim(requireNonNull(homeIntent));
+    releaseReservation();
     records.markUndecided(status);
   }
 
@@ -524,6 +536,57 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   void cancel() {
     endAttempt(State.CANCELLED);
     releaseHomeKeys();
+    releaseReservation();
+  }
+
+  private void releaseReservation() {
+    if (request.reservation != null) {
+      request.reservation.release();
+      request.reservation = null;
+    }
+  }
+
+  /**
+   * Tells the budget whether this commit waits for a silent shard. Returns true once it has ended.
+   */
+  boolean updateReservation() {
+    if (request.reservation == null) {
+      return true;
+    }
+    boolean isWaiting = findAwaitedCall(leadership.rpcClient::isSilent) != null;
+    request.reservation.changeUse(isWaiting ? Use.WAITING_COMMITS : Use.COMMITS);
+    return false;
+  }
+
+  private @Nullable ParticipantCall findAwaitedCall(IntPredicate shardFilter) {
+    ParticipantCall call = firstParticipant;
+    while (call != null && !(call.isPending() && shardFilter.test(call.getShard()))) {
+      call = call.nextParticipant;
+    }
+    return call;
+  }
+
+  /**
+   * A digest names no shard, so the entry node cannot limit the commits that wait for the shards of
+   * their staged steps. They would hold all credits of their other shards.
+   */
+  void refuseIfInExcess() {
+    ParticipantCall call = findAwaitedCall(leadership.rpcClient::hasExcessCalls);
+    if (call != null && isActive() && !hasInlineStep(call.groupStart)) {
+      leadership.rpcClient.cancelCall(call);
+      confirmRefusal(
+          Messages.createRefusal(
+              RefusalCode.UNAVAILABLE,
+              "shard %d is not answering; the transaction stays open, retry later%s"
+                  .formatted(call.getShard(), leadership.context.describeDataLoss())));
+    }
+  }
+
+  private boolean hasInlineStep(int groupStart) {
+    return IntStream.range(groupStart, steps.findGroupEnd(groupStart))
+        .anyMatch(
+            position ->
+                steps.readStep(position, shared.stepReader).getOperation() != Operation.STAGED);
   }
 
   /** Aborts the transaction on request if it has not finished by abortNanos. */
@@ -549,26 +612,21 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     }
   }
 
-  /**
-   * Aborts a commit that waits out an outage, if it counts toward the limit of remote calls or
-   * exceeds maxBytes.
-   */
-  void abortIfStalled(long maxBytes) {
-    if (request.sizeBytes <= maxBytes
-        && !leadership.rpcClient.messenger.remoteCalls.isCounted(request.responder)) {
+  /** Aborts a large commit that waits out an outage. */
+  void abortIfStalled() {
+    if (Math.max(request.sizeBytes, request.commit.getSteps().capacity())
+        <= NodeMemoryBudget.MAX_SMALL_BYTES) {
       return;
     }
-    for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
-      if (call.isPending() && leadership.rpcClient.isUnresponsive(call.getShard())) {
-        onFailed(
-            Messages.createAbort(AbortReason.ABORT_REASON_UNAVAILABLE)
-                .setMessage(
-                    "other requests needed the commit's memory while it was waiting for "
-                        + describeWait()
-                        + leadership.context.describeDataLoss())
-                .build());
-        return;
-      }
+    if (findAwaitedCall(leadership.rpcClient::isUnresponsive) != null) {
+      onFailed(
+          Messages.createAbort(AbortReason.ABORT_REASON_UNAVAILABLE)
+              .setMessage(
+                  "other requests needed the commit's memory while it was waiting for "
+                      + describeWait()
+                      + leadership.context.describeDataLoss())
+              .build());
+      return;
     }
     if (isActive() && leadership.context.hasPassed(nextStallCheckNanos)) {
       nextStallCheckNanos = leadership.context.getDeadlineNanos(STALL_CHECK_MILLIS);

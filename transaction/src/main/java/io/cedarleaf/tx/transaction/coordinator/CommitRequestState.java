@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import org.jspecify.annotations.Nullable;
 
 /** A commit request at its home leader, with what is computed from it only once. */
 abstract class CommitRequestState extends RecordRequest {
@@ -13,6 +15,9 @@ abstract class CommitRequestState extends RecordRequest {
 
   /** The keys and values of all steps, staged ones included. Set before the commit starts. */
   long sizeBytes;
+
+  /** For large staged values, while the commit runs. */
+  @Nullable MemoryReservation reservation;
 
   /** The highest version, snapshot or priority in the request. */
   long clientTimestamp;

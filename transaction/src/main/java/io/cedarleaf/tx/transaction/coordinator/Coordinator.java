@@ -23,18 +23,13 @@ import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.StagedTransaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of the transactions whose home is its shard. */
 public final class Coordinator {
-  /** For this long after a commit of this node found no memory, stalled ones are aborted. */
-  private static final long CONTENTION_MILLIS = 7_000;
-
-  /** A commit of up to this size waits out an outage even then. */
-  private static final long MAX_STALLED_COMMIT_BYTES = 16 << 10;
-
   /** How long a status query lets a running commit continue before it aborts it. */
   private static final long STATUS_WAIT_MILLIS = 500;
 
@@ -48,9 +43,9 @@ public final class Coordinator {
   private final ClaimTable claims;
   private final ParticipantResolver resolver;
   private final CommitContext commitContext;
-  private final StagedValueCharges stagedValueCharges;
-  private long commitRefusalCount;
-  private long contentionEndNanos;
+
+  /** The commits that may have a reservation of the use COMMITS. */
+  private final List<Commit> runningCommits = new ArrayList<>();
 
   public Coordinator(
       Leadership leadership,
@@ -64,9 +59,6 @@ public final class Coordinator {
     this.validator = validator;
     this.claims = claims;
     this.resolver = resolver;
-    this.stagedValueCharges = new StagedValueCharges(context.environment.getMemoryBudget());
-    this.commitRefusalCount = context.environment.getMemoryBudget().getCommitRefusalCount();
-    this.contentionEndNanos = context.getNowNanos();
     this.commitContext = new CommitContext(leadership.state.maintenance.getState().getBeginCount());
   }
 
@@ -103,33 +95,25 @@ public final class Coordinator {
   }
 
   public void tick() {
-    stagedValueCharges.releaseFinished();
-    long refusalCount = context.environment.getMemoryBudget().getCommitRefusalCount();
-    if (refusalCount != commitRefusalCount) {
-      commitRefusalCount = refusalCount;
-      contentionEndNanos = context.getDeadlineNanos(CONTENTION_MILLIS);
-    }
-    if (!context.hasPassed(contentionEndNanos)) {
-      // mutation memory-stalled-staged-commit: delete statement
-      abortStalledCommits(MAX_STALLED_COMMIT_BYTES);
+    // mutation memory-waiting-commits: delete statement
+    runningCommits.removeIf(Commit::updateReservation);
+    if (leadership.rpcClient.hasExcessCalls()) {
+      // mutation memory-awaited-shard-calls: delete statement
+      forEachCommit(Commit::refuseIfInExcess);
     }
   }
 
-  /** Frees the memory of large forwarded commits that wait for an unresponsive shard. */
+  /** Frees the memory of large commits that wait for an unresponsive shard. */
   public void abortStalledCommits() {
-    abortStalledCommits(Long.MAX_VALUE);
+    forEachCommit(Commit::abortIfStalled);
   }
 
-  private void abortStalledCommits(long maxBytes) {
+  private void forEachCommit(Consumer<Commit> action) {
     for (StatusRecord status : records.copyRecords()) {
       if (status.commit != null) {
-        status.commit.abortIfStalled(maxBytes);
+        action.accept(status.commit);
       }
     }
-  }
-
-  public void stop() {
-    stagedValueCharges.releaseAll();
   }
 
   public void releaseScratchMemory() {
@@ -204,13 +188,13 @@ public final class Coordinator {
             RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
       }
       StepGroups steps = groupSteps(request, open);
-      if (open != null) {
-        // mutation budget-staged-values: replace `open.getSizeBytes()` with `0`
-        stagedValueCharges.chargeCommit(status, open.getSizeBytes());
-      }
+      // mutation budget-staged-values: replace `open.getSizeBytes()` with `0`
+      request.reservation =
+          open == null
+              ? null
+              : StagedValueAdmission.reserveValues(leadership, steps, open.getSizeBytes());
       request.started = true;
-      records.startCommit(
-          status,
+      var commit =
           new Commit(
               leadership,
               records,
@@ -220,7 +204,11 @@ public final class Coordinator {
               commitContext,
               status,
               request,
-              steps));
+              steps);
+      if (request.reservation != null) {
+        runningCommits.add(commit);
+      }
+      records.startCommit(status, commit);
       return true;
     } catch (InvalidRequestException exception) {
       leadership.sendRefusal(

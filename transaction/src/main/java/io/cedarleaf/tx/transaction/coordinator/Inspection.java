@@ -8,8 +8,11 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.StagedStepQuery;
+import io.cedarleaf.tx.transaction.rpc.CallReservations;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -27,7 +30,6 @@ public final class Inspection {
 
   private final Leadership leadership;
   private final StatusTable records;
-  private final InspectionCharges charges;
   private final InspectRequest request;
   private final long deadlineNanos;
   private final Responder responder;
@@ -37,13 +39,11 @@ public final class Inspection {
   public Inspection(
       Leadership leadership,
       StatusTable records,
-      InspectionCharges charges,
       InspectRequest request,
       int timeoutMillis,
       Responder responder) {
     this.leadership = leadership;
     this.records = records;
-    this.charges = charges;
     this.request = request;
     this.deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
     this.responder = responder;
@@ -53,15 +53,18 @@ public final class Inspection {
     loadOpenRecord(
         open -> {
           List<StagedStep> steps = List.copyOf(open.getSteps());
+          CallReservations reservations = leadership.rpcClient.messenger.callReservations;
+          NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();
+          // mutation budget-inspections: replace `open.getSizeBytes()` with `0`
+          long chargeBytes = budget.estimateCharge(open.getSizeBytes());
           if (!request.getIncludeSteps()) {
             sendSteps(steps);
-          } else if (charges.isCharged(responder)) {
+          } else if (reservations.isHeld(responder)) {
             // The reply to an earlier send of this call answers this one too.
-          } else if (charges.tryCharge(responder, open.getSizeBytes(), deadlineNanos)) {
+          } else if (reservations.tryReserve(responder, Use.LOADS, chargeBytes, deadlineNanos)) {
             loadContent(steps);
           } else {
-            String message =
-                leadership.context.environment.getMemoryBudget().describeShortage("the steps");
+            String message = budget.describeShortage("the steps");
             responder.sendResponse(Messages.createRefusal(RefusalCode.OVERLOADED, message));
           }
         });
@@ -110,7 +113,6 @@ public final class Inspection {
   private void receiveContent(List<StagedStep> steps, Response content) {
     if (content.hasRefusal()) {
       pendingReplyCount = 0;
-      charges.releaseCharge(responder);
       responder.sendResponse(content);
       return;
     }
@@ -121,7 +123,6 @@ public final class Inspection {
     if (--pendingReplyCount > 0) {
       return;
     }
-    charges.releaseCharge(responder);
     if (steps.stream().allMatch(step -> contentByIndex.containsKey(step.getStepIndex()))) {
       sendSteps(steps);
     } else {

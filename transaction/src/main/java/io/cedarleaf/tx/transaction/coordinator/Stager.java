@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -86,8 +87,8 @@ public final class Stager {
       if (!staging.newSteps.isEmpty()) {
         checkConditions(open, staging);
         checkLimits(status, open, staging);
-        staging.reservedBytes =
-            leadership.stagingReservations.reserveSteps(
+        staging.reservation =
+            leadership.stagingAdmission.reserveSteps(
                 staging.newSteps.size(), staging.computeNewKeyBytes(), /* heldBytes= */ 0);
       }
     } catch (InvalidRequestException exception) {
@@ -214,7 +215,8 @@ public final class Stager {
               _ ->
                   StageBatch.newBuilder()
                       .setIsListed(staging.newSteps.isEmpty())
-                      .setHomeReservedBytes(staging.reservedBytes))
+                      .setHomeReservedBytes(
+                          staging.reservation == null ? 0 : staging.reservation.getSizeBytes()))
           .addStages(
               Stage.newBuilder()
                   .setId(staging.request.getId())
@@ -246,7 +248,7 @@ public final class Stager {
     }
   }
 
-  /** Frees the memory of large forwarded requests that wait for an unresponsive shard. */
+  /** Frees the memory of large requests that wait for an unresponsive shard. */
   public void refuseStalledStagings() {
     for (StatusRecord status : records.copyRecords()) {
       if (status.stagings != null) {
@@ -256,7 +258,7 @@ public final class Stager {
   }
 
   private void refuseIfStalled(StatusRecord status, Staging staging) {
-    if (leadership.rpcClient.messenger.remoteCalls.isCounted(staging.responder)
+    if (staging.request.getSerializedSize() > NodeMemoryBudget.MAX_SMALL_BYTES
         && staging.pendingShards.stream().anyMatch(leadership.rpcClient::isUnresponsive)) {
       staging.refusal =
           Messages.createRefusal(

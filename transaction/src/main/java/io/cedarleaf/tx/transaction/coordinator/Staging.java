@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.StepDigester;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class Staging {
   long additionBytes;
 
   /** The memory that is reserved for the addition to the OPEN record. */
-  long reservedBytes;
+  @Nullable MemoryReservation reservation;
 
   /** The oracle timestamp after which the transaction may be aborted. */
   long transactionDeadline;

@@ -207,7 +207,9 @@ public final class StatusTable {
 
   void finishStaging(StatusRecord status, Staging staging) {
     staging.state = Staging.State.FINISHED;
-    leadership.stagingReservations.releaseBytes(staging.reservedBytes);
+    if (staging.reservation != null) {
+      staging.reservation.release();
+    }
     requireNonNull(status.stagings).removeStaging(staging);
     if (status.stagings.isEmpty()) {
       status.stagings = null;

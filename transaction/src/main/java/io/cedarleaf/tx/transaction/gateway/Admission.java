@@ -173,8 +173,17 @@ final class Admission {
    * A waiting request holds no credit, so a stalled shard delays only the requests that name it.
    */
   private void advanceRequest(ClientRequest request) {
-    while (request.passedQueueCount < request.creditedShards.length) {
-      int index = request.creditedShards.length - ++request.passedQueueCount;
+    int shardCount = request.creditedShards.length;
+    // Any number of requests can pass the last credit of a dead shard, and wait in a later queue.
+    for (int passedCount = 0; passedCount < request.passedQueueCount - 1; passedCount++) {
+      CreditQueue queue = getQueue(request, shardCount - 1 - passedCount);
+      // mutation admission-silent-shard: replace condition with `false`
+      if (!queue.hasCredit() && !isAnswering(queue)) {
+        request.passedQueueCount = passedCount;
+      }
+    }
+    while (request.passedQueueCount < shardCount) {
+      int index = shardCount - ++request.passedQueueCount;
       CreditQueue queue = getQueue(request, index);
       if (!queue.hasCredit() || !queue.waitingRequests.isEmpty()) {
         activeQueues.set(getQueueIndex(request, index));

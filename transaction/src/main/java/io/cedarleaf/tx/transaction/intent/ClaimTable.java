@@ -9,6 +9,9 @@ import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.intent.DeletionClaims.Deletion;
@@ -46,8 +49,6 @@ public final class ClaimTable {
   private final @Nullable Intent[] oldestIntents;
   private final @Nullable Intent[] newestIntents;
 
-  private long intentBytes;
-
   public ClaimTable(Leadership leadership, KeyCache keys) {
     this.leadership = leadership;
     this.keys = keys;
@@ -59,9 +60,11 @@ public final class ClaimTable {
     return intents.get(idHigh, idLow);
   }
 
-  /** Returns the size of the validated intents, proposed or applied. */
-  public long getIntentBytes() {
-    return intentBytes;
+  /** Returns an empty reservation for an intent of sizeBytes, or null if that needs none. */
+  public @Nullable MemoryReservation createReservation(int sizeBytes) {
+    return sizeBytes > NodeMemoryBudget.MAX_SMALL_BYTES
+        ? leadership.reservations.createReservation(Use.INTENTS)
+        : null;
   }
 
   /** Returns the validated intents that are at least ageNanos old. */
@@ -75,14 +78,6 @@ public final class ClaimTable {
       }
     }
     return found;
-  }
-
-  /** Returns the size of the intents in {@link #findOldIntents} whose home is not homeShard. */
-  public long sumOldIntentBytesOfOtherHomes(long ageNanos, int homeShard) {
-    return findOldIntents(ageNanos).stream()
-        .filter(intent -> intent.homeShard != homeShard)
-        .mapToLong(intent -> intent.sizeBytes)
-        .sum();
   }
 
   /** Returns a log index up to which every intent of homeShard is resolved in every later term. */
@@ -154,6 +149,7 @@ public final class ClaimTable {
    * Adds a validated intent, and reads effects to their end. Calls must be in log order.
    *
    * @param sizeBytes the length of the effects with their values, which effects may lack
+   * @param reservation from createReservation; the intent takes it over
    */
   public Intent addIntent(
       long idHigh,
@@ -163,7 +159,8 @@ public final class ClaimTable {
       long priority,
       long minCommitTimestamp,
       EffectList effects,
-      int sizeBytes) {
+      int sizeBytes,
+      @Nullable MemoryReservation reservation) {
     int home = leadership.context.getHomeShard(idHigh, idLow);
     long nowNanos = leadership.context.getNowNanos();
     var intent =
@@ -184,7 +181,13 @@ public final class ClaimTable {
     linkIntents(home, newestIntents[home], intent);
     newestIntents[home] = intent;
     intent.sizeBytes = sizeBytes;
-    intentBytes += intent.sizeBytes;
+    if (reservation != null) {
+      intent.reservation = reservation;
+      // The replica can evict the values of an applied intent, but the claims keep its keys.
+      // mutation memory-intent-values: replace `effects.measureKeys()` with `sizeBytes`
+      int keyBytes = effects.measureKeys();
+      intent.runWhenApplied(() -> reservation.forceResize(keyBytes));
+    }
     addEffects(intent, effects);
     intent.hasDeletion = effects.hasDeletion();
     return intent;
@@ -280,7 +283,9 @@ public final class ClaimTable {
     deletions.removeClaim(claim);
     if (claim instanceof Intent intent && !intent.isHomeIntent) {
       intents.remove(intent.idHigh, intent.idLow);
-      intentBytes -= intent.sizeBytes;
+      if (intent.reservation != null) {
+        intent.reservation.release();
+      }
       linkIntents(intent.homeShard, intent.older, intent.newer);
       // A dead intent in the old generation would keep every later one reachable.
       intent.older = null;

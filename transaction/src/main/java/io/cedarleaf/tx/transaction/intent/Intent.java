@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.state.Proposer;
@@ -34,6 +35,9 @@ public final class Intent extends Claim implements Proposer {
 
   /** The length of the effects, or 0 for a home intent. */
   int sizeBytes;
+
+  /** Null unless the intent is large. */
+  @Nullable MemoryReservation reservation;
 
   /** The attempt can commit only above this timestamp. */
   long pushedTimestamp;

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class Participant {
   private final Validator validator;
   private final Leadership leadership;
-  private final LeaderIntentLimit quota;
   private final OrphanCollector orphans;
   private final ValidateCallDecoder validateCall = new ValidateCallDecoder();
   private final ValidationRequest receivedRequest = new ValidationRequest();
@@ -46,8 +46,7 @@ public final class Participant {
   /** Validations that have neither made an intent nor reported a failure. */
   private final IdTable<RemoteValidation> validations = new IdTable<>();
 
-  public Participant(Validator validator, LeaderIntentLimit quota) {
-    this.quota = quota;
+  public Participant(Validator validator) {
     this.validator = validator;
     this.leadership = validator.leadership;
     this.orphans = new OrphanCollector(leadership, this::dropStagedIntents);
@@ -75,8 +74,10 @@ public final class Participant {
     @Override
     public void onPassed(EffectList effects) {
       // Only the effects have the size of staged values.
+      MemoryReservation reservation = validator.claims.createReservation(effects.getLength());
+      // If it waited, two transactions could each hold the room on one node that the other needs.
       // mutation memory-intent-quota: replace condition with `false`
-      if (!quota.hasRoom(effects.getLength(), leadership.context.getHomeShard(idHigh, idLow))) {
+      if (reservation != null && !reservation.tryResize(effects.getLength())) {
         leadership.context.countEvent(Event.OVERLOADED);
         onRefused(
             Messages.createRefusal(
@@ -99,7 +100,8 @@ public final class Participant {
               priority,
               minTimestamp,
               effects,
-              effects.getLength());
+              effects.getLength(),
+              reservation);
       intent.unreported = true;
       leadership
           .proposals
@@ -319,10 +321,10 @@ public final class Participant {
     }
     boolean isHomeNode = responder.nodeId() == leadership.context.environment.getNodeId();
     long heldBytes = isHomeNode ? batch.getHomeReservedBytes() : 0;
-    long reservedBytes;
+    MemoryReservation reservation;
     try {
-      reservedBytes =
-          leadership.stagingReservations.reserveSteps(stages.size(), /* keyBytes= */ 0, heldBytes);
+      reservation =
+          leadership.stagingAdmission.reserveSteps(stages.size(), /* keyBytes= */ 0, heldBytes);
     } catch (InvalidRequestException exception) {
       leadership.sendRefusal(responder, exception.getCode(), exception.toRefusal().getMessage());
       return;
@@ -334,7 +336,7 @@ public final class Participant {
     leadership.proposals.propose(
         Command.newBuilder().setStage(stages.getLast()),
         _ -> {
-          leadership.stagingReservations.releaseBytes(reservedBytes);
+          reservation.release();
           sendReply.run();
         });
   }
@@ -389,8 +391,7 @@ public final class Participant {
   /** Frees the memory of large validations that wait for an intent of an unresponsive home. */
   public void failStalledValidations() {
     for (RemoteValidation running : validations.copyValues()) {
-      if (running.validation != null
-          && leadership.rpcClient.messenger.remoteCalls.isCounted(running.responder)) {
+      if (running.validation != null && running.validation.isLarge()) {
         running.validation.failIfStalled();
       }
     }

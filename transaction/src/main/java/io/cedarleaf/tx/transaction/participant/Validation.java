@@ -15,6 +15,9 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.DeletionClaims.Deletion;
@@ -49,7 +52,6 @@ public final class Validation implements Waiter {
   private static final int MAX_REPORTED_CONFLICTS = 16;
   private static final int MAX_REUSED_KEY_COUNT = 64;
   private static final int MAX_REUSED_STEP_BYTES = 16 << 10;
-  private static final int MAX_UNCHARGED_STAGED_BYTES = 16 << 10;
 
   /** Receives one call, unless the validation is cancelled first. */
   public interface Listener {
@@ -97,8 +99,8 @@ public final class Validation implements Waiter {
   private int pendingLoadCount;
   private boolean finished;
 
-  /** The size of the staged steps, if it is charged to {@link Leadership#waitCharges}. */
-  private int chargedBytes;
+  /** For the large staged steps of a home on another node, while this validation waits. */
+  private @Nullable MemoryReservation stagedReservation;
 
   /** null once it has been called. */
   private @Nullable Listener listener;
@@ -125,6 +127,10 @@ public final class Validation implements Waiter {
   @Override
   public boolean isActive() {
     return !finished && leadership.isActive();
+  }
+
+  boolean isLarge() {
+    return request.stepsLength > NodeMemoryBudget.MAX_SMALL_BYTES;
   }
 
   /** Fails this validation if it waits for an intent whose home is unresponsive. */
@@ -230,10 +236,10 @@ public final class Validation implements Waiter {
     request.setSteps(steps, 0, length);
     loadKeys();
     // mutation memory-validation-wait: replace `!finished && request.hasRemoteHome` with `false`
-    if (!finished && request.hasRemoteHome && stagedBytes > MAX_UNCHARGED_STAGED_BYTES) {
-      if (leadership.waitCharges.tryAddCharge(stagedBytes)) {
-        chargedBytes = stagedBytes;
-      } else {
+    if (!finished && request.hasRemoteHome && stagedBytes > NodeMemoryBudget.MAX_SMALL_BYTES) {
+      stagedReservation = leadership.reservations.createReservation(Use.LOADS);
+      NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();
+      if (!stagedReservation.tryResize(budget.capCharge(stagedBytes))) {
         refuseStagedSteps();
       }
     }
@@ -740,8 +746,9 @@ public final class Validation implements Waiter {
       return;
     }
     finished = true;
-    if (chargedBytes > 0 && leadership.isActive()) {
-      leadership.waitCharges.releaseCharge(chargedBytes);
+    if (stagedReservation != null) {
+      stagedReservation.release();
+      stagedReservation = null;
     }
     releaseClaim();
     if (rangeIndex != null) {

@@ -23,7 +23,7 @@ public final class Messenger {
   static final int NO_LOOP = -1;
 
   final CallFence fence = new CallFence();
-  public final RemoteCallLimit remoteCalls;
+  public final CallReservations callReservations;
 
   private final ProtocolContext context;
   private final Environment environment;
@@ -39,7 +39,7 @@ public final class Messenger {
     this.context = context;
     this.environment = context.environment;
     this.localReceiver = localReceiver;
-    this.remoteCalls = new RemoteCallLimit(context);
+    this.callReservations = new CallReservations(context);
   }
 
   /** Returns the responder for call. term is that of the replica that handles it. */
@@ -141,6 +141,7 @@ public final class Messenger {
   void sendReply(Responder responder, Reply reply) {
     if (responder.nodeId() == environment.getNodeId()
         && responder.loopIndex() == environment.getLoopIndex()) {
+      callReservations.releaseCall(responder);
       context.deferTask(
           () -> {
             writeReplyHeader(localHeader, responder, MessageType.REPLY);
@@ -154,7 +155,7 @@ public final class Messenger {
   }
 
   MutableDirectBuffer reserveReply(Responder responder, MessageType type, int bodyLength) {
-    remoteCalls.releaseCall(responder);
+    callReservations.releaseCall(responder);
     int length = TransactionMessage.BODY_OFFSET + bodyLength;
     MutableDirectBuffer buffer =
         environment.reserveMessage(

@@ -40,6 +40,11 @@ public abstract class PendingCall {
   /** Receives the first reply of a leader, which is valid during this method only. */
   protected abstract void onReply(TransactionMessage reply);
 
+  /** Returns the memory that is reserved for a holder which waits for this call. */
+  protected long getHeldBytes() {
+    return 0;
+  }
+
   public final boolean isPending() {
     return route != null;
   }

@@ -35,7 +35,7 @@ public record Responder(
   /** Must be called when the call is dropped before its deadline, and nothing holds its data. */
   public void abandonCall() {
     // mutation memory-abandoned-call: delete statement
-    messenger.remoteCalls.releaseCall(this);
+    messenger.callReservations.releaseCall(this);
   }
 
   public boolean isFenced() {

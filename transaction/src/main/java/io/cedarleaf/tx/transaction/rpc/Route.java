@@ -41,6 +41,7 @@ final class Route {
 
   @Nullable PendingCall oldestCall;
   private @Nullable PendingCall newestCall;
+  int callCount;
 
   Route(int shard, int leaderId, Messenger messenger, long replyNanos) {
     this.shard = shard;
@@ -62,7 +63,12 @@ final class Route {
   }
 
   boolean isUnresponsive() {
-    return !hasRepliedDuringWait() && waitEndNanos - waitStartNanos >= MIN_OUTAGE_NANOS;
+    return getSilenceNanos() >= MIN_OUTAGE_NANOS;
+  }
+
+  /** Returns for how long calls have been pending without any reply. */
+  long getSilenceNanos() {
+    return hasRepliedDuringWait() ? 0 : waitEndNanos - waitStartNanos;
   }
 
   private boolean hasRepliedDuringWait() {
@@ -70,6 +76,7 @@ final class Route {
   }
 
   void addCall(PendingCall call) {
+    callCount++;
     call.route = this;
     call.previous = newestCall;
     if (newestCall == null) {
@@ -91,6 +98,7 @@ final class Route {
     } else {
       call.next.previous = call.previous;
     }
+    callCount--;
     call.route = null;
     call.previous = null;
     call.next = null;

@@ -38,6 +38,12 @@ public final class ShardRpcClient {
   /** Extends the resend timeout by the time that a call takes at 10 MB/s. */
   private static final long RESEND_NANOS_PER_BYTE = 100;
 
+  /** A live leader answers the probes of an overdue call within this time. */
+  private static final long SILENCE_NANOS = 3 * PROBE_INTERVAL_NANOS;
+
+  /** The calls that may wait for an unresponsive shard without holding one of its credits. */
+  private static final int MAX_OUTAGE_CALL_COUNT = 128;
+
   private static final Call PROBE = Call.newBuilder().setProbe(Empty.getDefaultInstance()).build();
 
   /** Receives the first reply of a leader. */
@@ -86,6 +92,7 @@ public final class ShardRpcClient {
 
   private final long probeCallId;
   private long tickCount;
+  private boolean hasExcessCalls;
 
   public ShardRpcClient(ProtocolContext context, Messenger messenger) {
     this.context = context;
@@ -126,6 +133,30 @@ public final class ShardRpcClient {
   /** Returns whether calls to shard have waited longer than a failover takes, without any reply. */
   public boolean isUnresponsive(int shard) {
     return routes.get(shard).isUnresponsive();
+  }
+
+  /** Returns whether calls wait for shard, whose leader has not even answered a probe. */
+  public boolean isSilent(int shard) {
+    return routes.get(shard).getSilenceNanos() >= SILENCE_NANOS;
+  }
+
+  /** Returns the memory of the holders that wait for shard. */
+  public long sumHeldBytes(int shard) {
+    long heldBytes = 0;
+    for (PendingCall call = routes.get(shard).oldestCall; call != null; call = call.next) {
+      heldBytes += call.getHeldBytes();
+    }
+    return heldBytes;
+  }
+
+  /** Returns whether shard is unresponsive, and too many calls wait for it. */
+  public boolean hasExcessCalls(int shard) {
+    return routes.get(shard).callCount > MAX_OUTAGE_CALL_COUNT && isUnresponsive(shard);
+  }
+
+  /** Returns whether any shard had excess calls at the last tick. */
+  public boolean hasExcessCalls() {
+    return hasExcessCalls;
   }
 
   /** Returns for how long this loop has known the leader of shard. */
@@ -309,6 +340,7 @@ public final class ShardRpcClient {
 
   public void tick() {
     boolean leaderSearchDue = ++tickCount % context.getIntervalFactor() == 0;
+    hasExcessCalls = false;
     for (int shard = activeShards.nextSetBit(0);
         shard >= 0;
         shard = activeShards.nextSetBit(shard + 1)) {
@@ -318,6 +350,7 @@ public final class ShardRpcClient {
         continue;
       }
       route.recordWait(context.getNowNanos());
+      hasExcessCalls |= hasExcessCalls(shard);
       long overdueNanos = context.hasPassed(route.nextProbeNanos) ? checkCalls(route) : -1;
       // The first probe corrects a stale route. Until an election can have happened, more would
       // only add to the load that makes a leader slow.

@@ -21,6 +21,7 @@ final class ProtocolContext {
   public final TransactionOptions options;
   public final CongestionDetector congestion;
   public final ResultPacer resultPacer;
+  public final LoopMemory memory;
   public final StepDigester digester = new StepDigester();
   public final DataLossReports dataLossReports = new DataLossReports();
 
@@ -28,9 +29,6 @@ final class ProtocolContext {
   public ClusterMap map;
 
   public final ShardMap shardMap;
-
-  /** The estimated memory of the head loads that the leaders of this loop wait for. */
-  public long pendingHeadLoadBytes;
 
   private final long[] eventCounts = new long[Event.values().length];
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
@@ -43,6 +41,7 @@ final class ProtocolContext {
     this.shardMap = ShardMap.of(map);
     this.options = options;
     this.congestion = new CongestionDetector(environment.getNowNanos());
+    this.memory = new LoopMemory(environment);
     this.resultPacer = new ResultPacer(environment);
     // A reply to a call of an earlier start must not match a call of this one.
     this.nextCallId = environment.getIncarnation();

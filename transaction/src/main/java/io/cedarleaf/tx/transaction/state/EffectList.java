@@ -84,6 +84,21 @@ public final class EffectList {
     return hasDeletion;
   }
 
+  /** Returns the size of the effects without user data. Positions this cursor before the first. */
+  public int measureKeys() {
+    int sizeBytes = getLength();
+    for (nextOffset = startOffset; next(); ) {
+      sizeBytes -= hasUserData() ? valueLength : 0;
+    }
+    nextOffset = startOffset;
+    return sizeBytes;
+  }
+
+  /** Returns whether the effect's value is that of a record or a log entry. */
+  boolean hasUserData() {
+    return getType() == EffectType.VALUE || getType() == EffectType.LOG_ENTRY;
+  }
+
   public EffectType getType() {
     return decoder.effectType();
   }

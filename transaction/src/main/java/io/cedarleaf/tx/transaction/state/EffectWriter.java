@@ -87,11 +87,10 @@ public final class EffectWriter extends AppendBuffer {
 
   /** Copies the current effect of source. That of a value or a log entry becomes empty. */
   void writeWithoutValue(EffectList source) {
-    EffectType type = source.getType();
-    beginEffect(type, source.getKey(), source.getOperand());
+    beginEffect(source.getType(), source.getKey(), source.getOperand());
     ValueSlice value = source.wrapValue(ValueSlice.NO_LOG_POSITION);
-    boolean isUserData = type == EffectType.VALUE || type == EffectType.LOG_ENTRY;
-    finishEffect(value.getBuffer(), value.getOffset(), isUserData ? 0 : value.getLength());
+    finishEffect(
+        value.getBuffer(), value.getOffset(), source.hasUserData() ? 0 : value.getLength());
   }
 
   private void beginEffect(EffectType type, EncodedKey key, long operand) {

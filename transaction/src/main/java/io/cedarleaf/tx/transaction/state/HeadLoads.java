@@ -5,21 +5,18 @@ import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import java.util.function.Consumer;
 
 /**
- * Bounds the head loads that the leaders of one loop have queued. A load outlives the timeout of
+ * Bounds the head loads that the leaders of one node have queued. A load outlives the timeout of
  * its request, so neither credits nor the request's charge limit them on a slow disk.
  */
 public final class HeadLoads {
   /** The objects of the store, the key cache and the validation for one key. */
   private static final int LOAD_OVERHEAD_BYTES = 1 << 10;
 
-  /** Above the loads of any legal request, all of whose shards may be on one loop. */
-  private static final long MAX_PENDING_BYTES = 48 << 20;
-
   private static final int MAX_UNCHECKED_LOAD_COUNT = 8;
 
   private final Leadership leadership;
 
-  /** This leader's part of the loop's pendingHeadLoadBytes. */
+  /** This leader's part of the loop's head loads. */
   private long pendingBytes;
 
   HeadLoads(Leadership leadership) {
@@ -32,7 +29,7 @@ public final class HeadLoads {
   }
 
   public boolean isFull() {
-    return leadership.context.pendingHeadLoadBytes >= MAX_PENDING_BYTES;
+    return !leadership.context.memory.hasRoomForHeadLoads();
   }
 
   public String describeShortage() {
@@ -60,6 +57,6 @@ public final class HeadLoads {
 
   private void addBytes(long sizeBytes) {
     pendingBytes += sizeBytes;
-    leadership.context.pendingHeadLoadBytes += sizeBytes;
+    leadership.context.memory.addHeadLoadBytes(sizeBytes);
   }
 }

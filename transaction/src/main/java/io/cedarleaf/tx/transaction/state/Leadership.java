@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
@@ -39,8 +40,8 @@ public final class Leadership {
   public final ShardStore store;
   public final ShardState state;
   public final ProposalQueue proposals;
-  public final StagingReservations stagingReservations;
-  public final WaitCharges waitCharges;
+  public final StagingAdmission stagingAdmission;
+  public final MemoryReservation.Group reservations;
   public final RecentWrites recentWrites;
   public final HeadLoads headLoads = new HeadLoads(this);
 
@@ -69,8 +70,8 @@ public final class Leadership {
     this.state = state;
     this.recentWrites = new RecentWrites(context);
     this.proposals = new ProposalQueue(log);
-    this.stagingReservations = new StagingReservations(context);
-    this.waitCharges = new WaitCharges(context.environment.getMemoryBudget());
+    this.reservations = new MemoryReservation.Group(context.environment.getMemoryBudget());
+    this.stagingAdmission = new StagingAdmission(context, reservations);
   }
 
   public boolean isActive() {
@@ -84,8 +85,8 @@ public final class Leadership {
 
   public void stop() {
     active = false;
-    stagingReservations.releaseAll();
-    waitCharges.releaseAll();
+    // mutation memory-leadership-reservations: delete statement
+    reservations.close();
     headLoads.releaseAll();
   }
 

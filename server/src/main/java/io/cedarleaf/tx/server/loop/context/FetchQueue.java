@@ -38,13 +38,16 @@ public final class FetchQueue {
     return readingBytes;
   }
 
-  /** heldBytes is the size of the results of earlier fetches that still count toward the limit. */
-  void startFetches(long heldBytes) {
-    while (!waitingFetches.isEmpty() && hasRoom(heldBytes, firstFetchBytes)) {
+  /**
+   * @param heldBytes the size of the results of earlier fetches that still count toward the limit
+   * @param scale the part of the limit that applies now
+   */
+  void startFetches(long heldBytes, double scale) {
+    while (!waitingFetches.isEmpty() && hasRoom(heldBytes, firstFetchBytes, scale)) {
       Fetch fetch = waitingFetches.element();
       if (fetch.confirmFetch()) {
         long sizeBytes = fetch.measureBytes();
-        if (!hasRoom(heldBytes, sizeBytes)) {
+        if (!hasRoom(heldBytes, sizeBytes, scale)) {
           firstFetchBytes = sizeBytes;
           return;
         }
@@ -56,8 +59,8 @@ public final class FetchQueue {
     }
   }
 
-  private boolean hasRoom(long heldBytes, long sizeBytes) {
+  private boolean hasRoom(long heldBytes, long sizeBytes, double scale) {
     long usedBytes = readingBytes + heldBytes;
-    return usedBytes == 0 || usedBytes + sizeBytes <= maxBytes;
+    return usedBytes == 0 || usedBytes + sizeBytes <= scale * maxBytes;
   }
 }

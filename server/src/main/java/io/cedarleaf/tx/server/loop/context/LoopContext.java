@@ -49,7 +49,8 @@ public final class LoopContext implements StorageEnvironment {
     this.taskStartNanos = environment.getNowNanos();
     this.bufferPool = new BufferPool(environment.poisonsMemory());
     this.entryPool = new EntryPool(bufferPool);
-    this.entryMemory = new EntryMemory(options.raft());
+    this.entryMemory =
+        new EntryMemory(options.raft(), environment.getMemoryBudget(), identity.loopCount());
     this.options = options;
     this.environment = environment;
     this.turnTask = () -> runGuarded(endTurn);

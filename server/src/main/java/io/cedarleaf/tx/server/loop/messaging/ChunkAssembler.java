@@ -15,6 +15,8 @@ import io.cedarleaf.tx.server.loop.context.RecordHandler;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.proto.ChunkAcknowledgment;
 import io.cedarleaf.tx.server.proto.LinkMessage;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.LinkedHashMap;
@@ -30,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * without room: any number of nodes may send one at the same moment.
  */
 public final class ChunkAssembler implements LoopComponent, RecordHandler {
-  private static final long MAX_BYTES = 2L * FrameLayout.MAX_CHUNKED_FRAME_BYTES;
 
   private record Source(int nodeId, int loopIndex) {}
 
@@ -38,9 +39,11 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
   private static final class PartialFrame {
     final long position;
     final ByteBuf frame;
+    final MemoryReservation reservation;
     long receivedNanos;
 
-    PartialFrame(long position, ByteBuf frame) {
+    PartialFrame(long position, ByteBuf frame, MemoryReservation reservation) {
+      this.reservation = reservation;
       this.position = position;
       this.frame = frame;
     }
@@ -52,7 +55,6 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
   private final Consumer<ByteBuf> frameConsumer;
   private final UnsafeBuffer chunkView = BufferViews.createView();
   private final Map<Source, PartialFrame> framesBySource = new LinkedHashMap<>();
-  private long totalBytes;
 
   /** frameConsumer gets each complete frame, which is valid during the call. */
   public ChunkAssembler(
@@ -135,15 +137,17 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
   /** Returns null if there is no room. */
   private @Nullable PartialFrame startFrame(Source source, ChunkHeader header) {
     removeFrame(source);
-    // mutation memory-partial-frames: delete `totalBytes +`
-    if (totalBytes + header.frameBytes() > MAX_BYTES) {
+    var reservation = new MemoryReservation(context.getMemoryBudget(), Use.RECEIVED_FRAMES);
+    // mutation memory-partial-frames: replace condition with `false`
+    if (!reservation.tryResize(header.frameBytes())) {
       context.countEvent(LoopEvent.LARGE_RECORD_DROPPED);
       return null;
     }
-    totalBytes += header.frameBytes();
     var partial =
         new PartialFrame(
-            header.getFramePosition(), allocator.buffer(header.frameBytes(), header.frameBytes()));
+            header.getFramePosition(),
+            allocator.buffer(header.frameBytes(), header.frameBytes()),
+            reservation);
     framesBySource.put(source, partial);
     return partial;
   }
@@ -151,7 +155,7 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
   private void removeFrame(Source source) {
     PartialFrame partial = framesBySource.remove(source);
     if (partial != null) {
-      totalBytes -= partial.frame.maxCapacity();
+      partial.reservation.release();
       partial.frame.release();
     }
   }

@@ -13,6 +13,9 @@ import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.proto.LinkMessage;
+import io.cedarleaf.tx.storage.runtime.MemoryReservation;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -40,7 +43,6 @@ public final class ChunkSender implements LoopComponent {
 
   private static final int LAG_DECAY_TICKS = 50;
   private static final long MAX_LINK_BYTES = 64 << 20;
-  private static final long MAX_LOOP_BYTES = 2 * MAX_LINK_BYTES;
 
   /** The records for a node that acknowledges nothing for this long are dropped. */
   static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -52,12 +54,13 @@ public final class ChunkSender implements LoopComponent {
     final int nodeId;
     final ChunkWindow window;
     final ArrayDeque<LargeRecord> records = new ArrayDeque<>();
-    long sizeBytes;
+    final MemoryReservation reservation;
 
     /** How far the link is behind its share of the minimum rate. */
     long overdueBytes;
 
-    LinkQueue(int nodeId, ChunkWindow window) {
+    LinkQueue(int nodeId, ChunkWindow window, NodeMemoryBudget budget) {
+      this.reservation = new MemoryReservation(budget, Use.SENT_FRAMES);
       this.nodeId = nodeId;
       this.window = window;
     }
@@ -73,7 +76,6 @@ public final class ChunkSender implements LoopComponent {
   private final List<LinkQueue> activeQueues = new ArrayList<>();
 
   private IntConsumer raftListener = _ -> {};
-  private long totalBytes;
   private long lagNanos;
 
   ChunkSender(LoopContext context, FrameBatcher frameBatcher, ByteBufAllocator allocator) {
@@ -110,11 +112,10 @@ public final class ChunkSender implements LoopComponent {
     writer.discardFrame();
     MutableDirectBuffer body = writer.reserveRecord(kind, target, length);
     LinkQueue queue = queuesByNodeId.computeIfAbsent(nodeId, this::createQueue);
-    int frameBytes = writer.getSizeBytes();
-    // A queue must leave its own size free, so the longest ones are refused first.
+    long queuedBytes = queue.reservation.getSizeBytes();
     // mutation bound-chunk-queues: replace condition with `false`
-    if (queue.sizeBytes >= MAX_LINK_BYTES
-        || totalBytes + frameBytes + queue.sizeBytes > MAX_LOOP_BYTES) {
+    if (queuedBytes >= MAX_LINK_BYTES
+        || !queue.reservation.tryResize(queuedBytes + writer.getSizeBytes())) {
       context.countEvent(LoopEvent.LARGE_RECORD_DROPPED);
       return body;
     }
@@ -127,14 +128,14 @@ public final class ChunkSender implements LoopComponent {
     }
     ByteBuf frame = writer.finishFrame(context.getNodeId(), FrameWriter.NO_INTERVAL);
     queue.records.add(new LargeRecord(kind, target, frame));
-    queue.sizeBytes += frameBytes;
-    totalBytes += frameBytes;
     return body;
   }
 
   private LinkQueue createQueue(int nodeId) {
     return new LinkQueue(
-        nodeId, new ChunkWindow(context.getRandom().nextLong(), context.getTaskStartNanos()));
+        nodeId,
+        new ChunkWindow(context.getRandom().nextLong(), context.getTaskStartNanos()),
+        context.getMemoryBudget());
   }
 
   /** Sends the chunks that are due, each in a frame of its own. */
@@ -187,8 +188,7 @@ public final class ChunkSender implements LoopComponent {
 
   private void removeRecord(LinkQueue queue) {
     LargeRecord record = queue.records.remove();
-    queue.sizeBytes -= record.frame.writerIndex();
-    totalBytes -= record.frame.writerIndex();
+    queue.reservation.forceResize(queue.reservation.getSizeBytes() - record.frame.writerIndex());
     record.frame.release();
     if (record.kind == RecordKind.RAFT) {
       raftListener.accept(record.target);
@@ -236,6 +236,7 @@ public final class ChunkSender implements LoopComponent {
     for (LinkQueue queue : activeQueues) {
       queue.records.forEach(record -> record.frame.release());
       queue.records.clear();
+      queue.reservation.release();
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.server.loop.replica;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.server.loop.context.EntryMemory;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -15,19 +15,15 @@ import org.jspecify.annotations.Nullable;
  * <p>One load of evicted intents runs at a time. It waits only for the disk.
  */
 public final class IntentMemory {
-  /** Relative to the limit of one group's unapplied entries. */
-  private static final int LIMIT_FACTOR = 2;
-
-  private final long maxBytes;
+  private final EntryMemory limits;
 
   /** The first one is running. */
   private final ArrayDeque<Runnable> loads = new ArrayDeque<>();
 
   private long totalBytes;
 
-  public IntentMemory(RaftOptions options) {
-    // mutation intent-eviction: replace statement with `maxBytes = Long.MAX_VALUE;`
-    maxBytes = LIMIT_FACTOR * options.maxUncommittedBytes();
+  public IntentMemory(EntryMemory limits) {
+    this.limits = limits;
   }
 
   public long getTotalBytes() {
@@ -72,12 +68,14 @@ public final class IntentMemory {
     boolean reportEntryApplied() {
       long previousBytes = sizeBytes;
       setBytes(stateMachine.getIntentBytes());
-      return sizeBytes > previousBytes && totalBytes > maxBytes;
+      // mutation intent-eviction: replace statement with `return false;`
+      return sizeBytes > previousBytes && totalBytes > limits.getMaxIntentBytes();
     }
 
     /** The intents of a home that is down keep at most half of the limit from short-lived ones. */
     void reportCheckpoint() {
-      if (sizeBytes > 0 && totalBytes > maxBytes / 2) {
+      // mutation intent-eviction: replace condition with `false`
+      if (sizeBytes > 0 && totalBytes > limits.getMaxIntentBytes() / 2) {
         stateMachine.evictIntents();
         setBytes(stateMachine.getIntentBytes());
       }

@@ -524,8 +524,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         return false;
       }
       LogEntry next = raft.peekCommittedEntry();
-      // mutation intent-eviction-load: delete `|| (next.hasData() &&
-      // !intentAccount.prepareEntry(next.getBody()))`
       if (next == null || (next.hasData() && !intentAccount.prepareEntry(next.getBody()))) {
         break;
       }

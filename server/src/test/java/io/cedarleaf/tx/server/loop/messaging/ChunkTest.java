@@ -106,7 +106,7 @@ class ChunkTest {
 
     assertThat(IntStream.range(1, NODE_COUNT))
         .filteredOn(nodeId -> sender.chunks.isSending(nodeId, RecordKind.RAFT))
-        .hasSize(4);
+        .hasSize(2);
   }
 
   @Test
@@ -114,7 +114,7 @@ class ChunkTest {
       name = "memory-partial-frames",
       rule = "A loop joins a bounded size of large records at a time.")
   void dropsALargeRecordWhileOthersFillTheLimit() {
-    for (int nodeId = 2; nodeId < 5; nodeId++) {
+    for (int nodeId = 2; nodeId < 4; nodeId++) {
       var other = new Loop(nodeId);
       other.sendRecord(RECEIVER_ID, 40 << 20, 1);
       other.sendWithoutAcknowledgments(1).forEach(receiver::receiveFrame);

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.frame.FrameReader;
 import io.cedarleaf.tx.server.frame.FrameRecord;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class FakeEnvironment implements LoopEnvironment {
   final List<FrameCopy> frames = new ArrayList<>();
   final List<FrameRecord> recordsToEachProcess = new ArrayList<>();
   final TreeSet<Long> timerNanos = new TreeSet<>();
+  final NodeMemoryBudget budget = NodeMemoryBudget.createForProcess(384 << 20, 384 << 20);
   long nowNanos;
   RandomGenerator random = new SplittableRandom(1);
 
@@ -32,6 +34,11 @@ final class FakeEnvironment implements LoopEnvironment {
   @Override
   public long getNowNanos() {
     return nowNanos;
+  }
+
+  @Override
+  public NodeMemoryBudget getMemoryBudget() {
+    return budget;
   }
 
   @Override

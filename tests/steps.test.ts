@@ -1,7 +1,7 @@
 // Steps and reads beyond those of a save, through the TypeScript client, HTTP and the commands.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { generateId, type Step } from "../clients/typescript/src/index.js";
+import { generateId, type Step, toDate } from "../clients/typescript/src/index.js";
 import { createCheckedClient } from "./checked-client.js";
 import { createClient, createKey, endpoints } from "./cluster.js";
 import { runCedartx } from "./commands.js";
@@ -70,6 +70,15 @@ test("the command deletes a range, and a whole partition only with --all", async
   assert.equal((await client.scan(partition)).records.length, 1);
   await runDataCommand("delete-range", partition, "--all");
   assert.deepEqual((await client.scan(partition)).records, []);
+});
+
+test("the client and the command date a commit", async () => {
+  const startMillis = Date.now();
+  const { commit_timestamp } = await commit({ op: "add", ...createKey(), delta: 1 });
+  const commitMillis = toDate(commit_timestamp).getTime();
+
+  assert.ok(commitMillis > startMillis - 5_000 && commitMillis < Date.now() + 5_000);
+  assert.equal(Date.parse((await runCedartx("date", commit_timestamp)).trim()), commitMillis);
 });
 
 test("an invalid step is refused with the name of its field", async () => {

@@ -166,6 +166,8 @@
   <sbe:message name="TimestampCall" id="64">
     <field name="usedTimestamp" id="1" type="int64" description="A timestamp in use, which all later oracle timestamps must exceed."/>
     <field name="readCeiling" id="2" type="int64" description="A read ceiling that a new leader needs an oracle timestamp to exceed."/>
+    <field name="quorumClockMicros" id="3" type="int64" description="The highest hostClockMicros that a quorum of the replies to an unconfirmed request has reached."/>
+    <field name="quorumClockTerm" id="4" type="int64" description="The highest term of those replies, or 0 without a quorum."/>
   </sbe:message>
 
   <sbe:message name="TimestampReply" id="65">
@@ -175,6 +177,7 @@
     <field name="slow" id="6" type="int8" description="1 if the replying loop is far slower than its peers."/>
     <field name="residueStart" id="7" type="int64" description="With an oracle timestamp: MetadataState.residue_start."/>
     <field name="lossVersion" id="8" type="int64" description="With an oracle timestamp: MetadataState.loss_version."/>
+    <field name="hostClockMicros" id="20" type="int64" description="The replica's wall clock, without the forward steps since its start."/>
     <group name="voters" id="4" description="With an oracle timestamp: the processes that can confirm it.">
       <field name="nonce" id="5" type="int64"/>
     </group>

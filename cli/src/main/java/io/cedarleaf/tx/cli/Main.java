@@ -11,6 +11,7 @@ import io.cedarleaf.tx.cli.common.LocalPaths;
 import io.cedarleaf.tx.cli.data.AttachedText;
 import io.cedarleaf.tx.cli.data.DataCommand;
 import io.cedarleaf.tx.cli.data.FeedCommand;
+import io.cedarleaf.tx.cli.data.DateCommand;
 import io.cedarleaf.tx.cli.data.GetCommand;
 import io.cedarleaf.tx.cli.data.ScanCommand;
 import io.cedarleaf.tx.cli.data.TransactionCommand;
@@ -67,6 +68,7 @@ public final class Main {
           ScanCommand.class,
           TransactionCommand.class,
           FeedCommand.class,
+          DateCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

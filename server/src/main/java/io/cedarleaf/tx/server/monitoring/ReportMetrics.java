@@ -68,6 +68,10 @@ final class ReportMetrics {
               "pending_ranges",
               "Deleted ranges whose keys do not all have tombstones yet",
               ReplicaStatus::getPendingRangeCount),
+          new ReplicaGauge(
+              "clock_lag_seconds",
+              "How far the timestamps of this oracle leader trail its wall clock",
+              r -> r.getClockLagMillis() / 1e3),
           new ReplicaGauge("staged_intents", "Staged intents", ReplicaStatus::getStagedIntentCount),
           new ReplicaGauge(
               "open_transactions",

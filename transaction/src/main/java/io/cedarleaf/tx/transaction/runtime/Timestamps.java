@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.runtime;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.cedarleaf.tx.api.CommitTimes;
 import java.time.Duration;
 
 /**
@@ -11,7 +12,7 @@ import java.time.Duration;
  * #RESIDUE_COUNT}, which tells them from those of a backup's source.
  */
 public final class Timestamps {
-  public static final long ORACLE_SPACING = 4096;
+  public static final long ORACLE_SPACING = CommitTimes.UNITS_PER_MICROSECOND;
 
   public static final int RESIDUE_COUNT = 16;
 
@@ -21,8 +22,6 @@ public final class Timestamps {
   /** The oracle's clock gains at most this fraction on the monotonic clock. */
   public static final int GAIN_DIVISOR = 100;
 
-  private static final long ORIGIN_EPOCH_MICROS = 1_735_689_600_000_000L;
-
   /** Leaves half of the range to a cluster whose first leader had a clock far in the future. */
   private static final long MAX_WALL_MICROS = Long.MAX_VALUE / ORACLE_SPACING / 2;
 
@@ -30,11 +29,11 @@ public final class Timestamps {
 
   /** Returns the microseconds of the oracle timestamp that corresponds to a wall clock reading. */
   public static long toOracleMicros(long epochMicros) {
-    return Math.clamp(epochMicros - ORIGIN_EPOCH_MICROS, 1, MAX_WALL_MICROS);
+    return Math.clamp(epochMicros - CommitTimes.ORIGIN_EPOCH_MICROS, 1, MAX_WALL_MICROS);
   }
 
   public static long toEpochMicros(long oracleTimestamp) {
-    return oracleTimestamp / ORACLE_SPACING + ORIGIN_EPOCH_MICROS;
+    return CommitTimes.toEpochMicros(oracleTimestamp);
   }
 
   public static int getResidue(long timestamp) {

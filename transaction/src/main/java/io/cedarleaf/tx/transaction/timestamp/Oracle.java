@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -36,6 +37,11 @@ public final class Oracle implements GroupReplica {
   /** How far timestamps may run ahead of the oracle's clock in order to pass read ceilings. */
   private static final long MAX_LEAD_MICROS = 1_000_000;
 
+  /**
+   * A new leader whose clock trails its host clock by more asks whether the group has been down.
+   */
+  private static final long MAX_LAG_MICROS = 1_000_000;
+
   /** The group's other tables hold the cluster map. */
   private static final int TABLE = 0;
 
@@ -45,6 +51,9 @@ public final class Oracle implements GroupReplica {
   private final ShardStore store;
   private final TimestampCallDecoder callDecoder = new TimestampCallDecoder();
   private final TimestampReplyEncoder replyEncoder = new TimestampReplyEncoder();
+
+  /** The wall clock minus the monotonic clock, at the start of this replica. */
+  private final long startOffsetMicros;
 
   private long ceiling;
 
@@ -57,6 +66,10 @@ public final class Oracle implements GroupReplica {
 
   private boolean leading;
   private boolean ceilingProposed;
+
+  /** Whether this leader may issue timestamps without adding a downtime to its clock. */
+  private boolean isClockCurrent;
+
   private long lastTimestamp;
   private int residue;
 
@@ -70,6 +83,7 @@ public final class Oracle implements GroupReplica {
     this.context = context;
     this.log = log;
     this.store = store;
+    this.startOffsetMicros = getWallMicros() - NANOSECONDS.toMicros(context.getNowNanos());
   }
 
   @Override
@@ -132,6 +146,8 @@ public final class Oracle implements GroupReplica {
     if (isLossNew()) {
       skipLostTimestamps(log.getLastLoss());
     }
+    isClockCurrent =
+        readHostClockMicros() - readClock() / Timestamps.ORACLE_SPACING <= MAX_LAG_MICROS;
     log.requestProposal();
   }
 
@@ -179,6 +195,9 @@ public final class Oracle implements GroupReplica {
   @Override
   public void fillStatus(ReplicaStatus.Builder status) {
     status.setServing(leading && isOwnLossInMap()).setHighestTimestamp(ceiling);
+    if (leading) {
+      status.setClockLagMillis(MICROSECONDS.toMillis(getWallMicros() - estimateClockMicros()));
+    }
   }
 
   @Override
@@ -201,6 +220,7 @@ public final class Oracle implements GroupReplica {
             .slow((byte) (context.environment.isSlow() ? 1 : 0))
             .residueStart(residueStart)
             .lossVersion(lossVersion)
+            .hostClockMicros(readHostClockMicros())
             .votersCount(voterNonces.size());
     for (long nonce : voterNonces) {
       voters.next().nonce(nonce);
@@ -212,6 +232,11 @@ public final class Oracle implements GroupReplica {
     TimestampCallDecoder call =
         callDecoder.wrap(
             message.getBuffer(), message.getBodyOffset(), callDecoder.sbeBlockLength(), 0);
+    // mutation oracle-wait-for-clocks: replace `!addDowntime(call)` with `!addDowntime(call) &&
+    // false`
+    if (!isClockCurrent && !addDowntime(call)) {
+      return 0;
+    }
     long usedMicros = call.usedTimestamp() / Timestamps.ORACLE_SPACING;
     if (usedMicros * Timestamps.ORACLE_SPACING > lastTimestamp) {
       lastTimestamp = usedMicros * Timestamps.ORACLE_SPACING;
@@ -230,6 +255,31 @@ public final class Oracle implements GroupReplica {
     }
     lastTimestamp = oracleTimestamp;
     return oracleTimestamp;
+  }
+
+  /**
+   * Advances the clock to the time that a quorum's host clocks have reached, since no monotonic
+   * clock measures a downtime. Returns false if call has no such time from this term.
+   */
+  private boolean addDowntime(TimestampCallDecoder call) {
+    isClockCurrent = call.quorumClockTerm() >= log.getTerm();
+    if (isClockCurrent) {
+      // mutation oracle-quorum-clock: replace `call.quorumClockMicros()` with `Long.MAX_VALUE`
+      long hostMicros = Math.min(readHostClockMicros(), call.quorumClockMicros());
+      setClock(Math.max(readClock() / Timestamps.ORACLE_SPACING, hostMicros));
+    }
+    return isClockCurrent;
+  }
+
+  /** Returns the wall clock, without the forward steps since this replica started. */
+  private long readHostClockMicros() {
+    return Math.min(
+        getWallMicros(), startOffsetMicros + NANOSECONDS.toMicros(context.getNowNanos()));
+  }
+
+  /** Unlike readClock, changes nothing. */
+  private long estimateClockMicros() {
+    return clockMicros + NANOSECONDS.toMicros(context.getNowNanos()) - clockReadMicros;
   }
 
   /**

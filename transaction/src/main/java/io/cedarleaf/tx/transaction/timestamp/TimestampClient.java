@@ -173,7 +173,8 @@ public final class TimestampClient {
     if (!sentRounds.isEmpty() && context.hasPassed(resendNanos)) {
       resendNanos = computeResendNanos();
       nextRound.waiters.removeIf(waiter -> !waiter.isActive());
-      sender.resendRequest(sentRounds.getLast().callId);
+      Round round = sentRounds.getLast();
+      sender.resendRequest(round.callId, round.quorum.findQuorumClock());
     }
   }
 

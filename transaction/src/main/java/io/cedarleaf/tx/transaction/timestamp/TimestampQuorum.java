@@ -2,17 +2,29 @@ package io.cedarleaf.tx.transaction.timestamp;
 
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.sbe.TimestampReplyDecoder;
+import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /** Collects the replies of the oracle's replicas to one request, until they confirm a timestamp. */
 final class TimestampQuorum {
+  /** The fields quorumClockMicros and quorumClockTerm of a TimestampCall. */
+  record QuorumClock(long micros, long term) {
+    static final QuorumClock NONE = new QuorumClock(0, 0);
+  }
+
   private final TimestampReplyDecoder decoder = new TimestampReplyDecoder();
 
-  // For each process that has answered: its nonce, its node, and the lowest term that it reported.
+  // For each process that has answered: its nonce, its node, its lowest term and its latest host
+  // clock.
   private final LongArrayList nonces = new LongArrayList();
   private final IntArrayList nodeIds = new IntArrayList();
   private final LongArrayList terms = new LongArrayList();
+  private final LongArrayList hostClocksMicros = new LongArrayList();
+
+  // Of the reply with the highest term.
+  private long highestTerm;
+  private int highestTermQuorumSize;
 
   // The reply with the highest timestamp.
   private final LongArrayList voterNonces = new LongArrayList();
@@ -28,6 +40,8 @@ final class TimestampQuorum {
     nonces.clear();
     nodeIds.clear();
     terms.clear();
+    hostClocksMicros.clear();
+    highestTerm = 0;
     oracleTimestamp = 0;
     hasSlowReply = false;
   }
@@ -37,13 +51,19 @@ final class TimestampQuorum {
     TimestampReplyDecoder reply =
         decoder.wrap(message.getBuffer(), message.getBodyOffset(), decoder.sbeBlockLength(), 0);
     hasSlowReply |= reply.slow() != 0;
+    if (message.getTerm() >= highestTerm) {
+      highestTerm = message.getTerm();
+      highestTermQuorumSize = Math.max(1, reply.quorumSize());
+    }
     int index = nonces.indexOf(reply.nonce());
     if (index < 0) {
       nonces.addLong(reply.nonce());
       nodeIds.addInt(sourceNodeId);
       terms.addLong(message.getTerm());
+      hostClocksMicros.addLong(reply.hostClockMicros());
     } else {
       terms.setLong(index, Math.min(terms.getLong(index), message.getTerm()));
+      hostClocksMicros.setLong(index, reply.hostClockMicros());
     }
     // The newest timestamp names the newest voters; those of an earlier reply may since have left.
     if (reply.oracleTimestamp() > oracleTimestamp) {
@@ -80,6 +100,16 @@ final class TimestampQuorum {
       output.addInt(leaderId);
     }
     return true;
+  }
+
+  /** Returns the time that the host clocks of a quorum have reached. */
+  QuorumClock findQuorumClock() {
+    if (highestTerm == 0 || hostClocksMicros.size() < highestTermQuorumSize) {
+      return QuorumClock.NONE;
+    }
+    long[] sortedMicros = hostClocksMicros.toLongArray();
+    Arrays.sort(sortedMicros);
+    return new QuorumClock(sortedMicros[sortedMicros.length - highestTermQuorumSize], highestTerm);
   }
 
   boolean hasSlowReply() {

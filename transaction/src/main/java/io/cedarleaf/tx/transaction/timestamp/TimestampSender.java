@@ -7,6 +7,7 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.TimestampCallEncoder;
+import io.cedarleaf.tx.transaction.timestamp.TimestampQuorum.QuorumClock;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
 
@@ -33,6 +34,7 @@ final class TimestampSender {
 
   private long usedTimestamp;
   private long readCeiling;
+  private QuorumClock quorumClock = QuorumClock.NONE;
 
   TimestampSender(ProtocolContext context, Messenger messenger) {
     this.context = context;
@@ -72,7 +74,8 @@ final class TimestampSender {
    * Repeats a request that timed out. While the oracle has no leader all requests do, so going
    * through every relay before the oracle keeps that load away from its replicas.
    */
-  void resendRequest(long callId) {
+  void resendRequest(long callId, QuorumClock repliedClock) {
+    quorumClock = repliedClock.term() == 0 ? quorumClock : repliedClock;
     int targetCount = route.relayIds().size() + (route.includesOracle() ? 1 : 0);
     if (targetCount > 1) {
       context.countEvent(Event.TIMESTAMP_RELAY_TIMED_OUT);
@@ -124,7 +127,9 @@ final class TimestampSender {
     encoder
         .wrap(buffer, TransactionMessage.BODY_OFFSET)
         .usedTimestamp(usedTimestamp)
-        .readCeiling(readCeiling);
+        .readCeiling(readCeiling)
+        .quorumClockMicros(quorumClock.micros())
+        .quorumClockTerm(quorumClock.term());
   }
 
   private TimestampRoute createRoute() {

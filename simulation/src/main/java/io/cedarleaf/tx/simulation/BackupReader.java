@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.workload.history.AsyncLoops;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  * pauses between them, so that folds, garbage collection and leader changes occur at a cursor.
  */
 final class BackupReader {
-  /** Exceeds the duration of a run, so that no renewal is needed. */
+  /** Exceeds the duration of a run, unless a clock jump before a restart counts as downtime. */
   private static final int PIN_LIFETIME_SECONDS = 600;
 
   private static final int MEAN_PAGES_PER_PAUSE = 16;
@@ -49,7 +50,10 @@ final class BackupReader {
     maxPageBytes = random.nextBoolean() ? 200 : 1_000;
   }
 
-  /** Starts again if the snapshot expires before every shard has pinned it. */
+  /**
+   * Starts again if the snapshot expires before every shard has pinned it, or the pin's lifetime
+   * ends.
+   */
   CompletableFuture<Backup> readBackup() {
     long startNanos = cluster.getEvents().getNowNanos();
     // As a read of no keys, the snapshot is checked against all earlier acknowledgments.
@@ -62,6 +66,7 @@ final class BackupReader {
               return client
                   .sendToAllShards(createPin(snapshot, PIN_LIFETIME_SECONDS))
                   .thenCompose(responses -> readShards(startNanos, snapshot, responses))
+                  .exceptionallyCompose(failure -> checkPinExpired(snapshot, failure))
                   .thenCompose(
                       backup ->
                           client.sendToAllShards(createPin(snapshot, 0)).thenApply(_ -> backup));
@@ -85,6 +90,21 @@ final class BackupReader {
         .runOnAllShards(shard -> new ShardReader(shard).readPages())
         .thenApply(shards -> shards.stream().flatMap(List::stream).toList())
         .thenApply(pages -> Optional.of(Backup.joinPages(startNanos, snapshot, pages)));
+  }
+
+  /** Fails with failure, unless that is the expiry of a pin whose lifetime has ended. */
+  private CompletableFuture<Optional<Backup>> checkPinExpired(long snapshot, Throwable failure) {
+    if (!String.valueOf(failure.getMessage()).contains("code: " + RefusalCode.SNAPSHOT_EXPIRED)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    long expiry = snapshot + Timestamps.toInterval(Duration.ofSeconds(PIN_LIFETIME_SECONDS));
+    return client
+        .fetchTimestamp()
+        .thenCompose(
+            timestamp ->
+                timestamp > expiry
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private MaintenanceRequest.Builder createPin(long snapshot, int lifetimeSeconds) {

@@ -33,6 +33,14 @@ public final class EntryPositions {
         .build();
   }
 
+  public static EntryPosition selectEarlier(EntryPosition left, EntryPosition right) {
+    return ORDER.compare(left, right) <= 0 ? left : right;
+  }
+
+  public static EntryPosition selectLater(EntryPosition left, EntryPosition right) {
+    return ORDER.compare(left, right) >= 0 ? left : right;
+  }
+
   public static String formatPosition(EntryPosition position) {
     return position.getCommitTimestamp()
         + ":"

@@ -139,6 +139,7 @@ class FeedTest extends Scenario {
     createFeed();
     Filter validations = network.hold(TestNetwork.isCall(MessageType.VALIDATE, PARTICIPANT));
     PendingResponse write = startCommit(id, add(KEY, 1));
+    cluster.advanceMillis(20);
     long resolvedTimestamp = readPage().getResolvedTimestamp();
     validations.release();
 

@@ -47,7 +47,7 @@ import picocli.CommandLine.Parameters;
 public final class FeedCommand {
   private FeedCommand() {}
 
-  private abstract static class Subcommand implements Callable<Integer> {
+  abstract static class Subcommand implements Callable<Integer> {
     @Mixin private EndpointOptions endpoints;
     @Mixin OutputOptions output;
 

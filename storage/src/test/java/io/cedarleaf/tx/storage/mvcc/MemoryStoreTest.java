@@ -4,14 +4,18 @@ import static io.cedarleaf.tx.storage.key.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.storage.fake.MemoryStore;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.shard.ChangeRows;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class MemoryStoreTest extends StoreContractTest {
@@ -75,5 +79,26 @@ class MemoryStoreTest extends StoreContractTest {
     store.installChunk(chunk);
 
     assertThat(store.findHead(encodeKey(KEY))).isNull();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-erase-change-rows",
+      rule = "Garbage collection deletes the change rows up to the horizon.")
+  void collectsChangeRowsUpToTheHorizon() {
+    var content = new UnsafeBuffer(new byte[ChangeRows.VALUE_SIZE_BYTES]);
+    for (int timestamp = 10_000; timestamp > 0; timestamp--) {
+      store.putChangeRow(timestamp, -1, timestamp, content, content.capacity());
+    }
+    collectAllGarbage(9_998);
+
+    ChangeRows remaining =
+        environment.awaitResult(
+            callback -> store.loadChangeRows(EntryPositions.START, 9_999, 1 << 20, callback));
+    assertThat(remaining.rows())
+        .extracting(ChangeRows.Row::position)
+        .containsExactly(EntryPositions.of(9_999, TransactionIds.createId(-1, 9_999), 0));
+    assertThat(remaining.next())
+        .isEqualTo(EntryPositions.of(10_000, TransactionIds.createId(-1, 10_000), 0));
   }
 }

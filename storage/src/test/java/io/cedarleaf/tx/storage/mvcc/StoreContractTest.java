@@ -7,7 +7,6 @@ import static io.cedarleaf.tx.storage.key.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
@@ -32,10 +31,8 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.runtime.TestEnvironment;
-import io.cedarleaf.tx.storage.shard.ChangeRows;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
-import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +40,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,26 +122,6 @@ abstract class StoreContractTest {
     checkSnapshot(log.size());
     assertThat(countRows(Table.DATA)).isEqualTo(requiredRowCount);
     assertThat(countRows(Table.METADATA)).isEqualTo(1);
-  }
-
-  @Test
-  @DetectsMutation(
-      name = "feed-erase-change-rows",
-      rule = "Garbage collection deletes the change rows up to the horizon.")
-  void collectsChangeRowsUpToTheHorizon() {
-    var content = new UnsafeBuffer(new byte[ChangeRows.VALUE_SIZE_BYTES]);
-    for (int timestamp = 10_000; timestamp > 0; timestamp--) {
-      store.putChangeRow(timestamp, -1, timestamp, content, content.capacity());
-    }
-    collectAllGarbage(9_998);
-
-    ChangeRows remaining =
-        environment.awaitResult(
-            callback -> store.loadChangeRows(EntryPositions.START, 9_999, 1 << 20, callback));
-    assertThat(remaining.rows())
-        .extracting(ChangeRows.Row::position)
-        .containsExactly(EntryPositions.of(9_999, createId(-1, 9_999), 0));
-    assertThat(remaining.next()).isEqualTo(EntryPositions.of(10_000, createId(-1, 10_000), 0));
   }
 
   @Test
@@ -512,7 +488,7 @@ abstract class StoreContractTest {
     store.writeCheckpoint(SnapshotMetadata.newBuilder().setIndex(index).build());
   }
 
-  private void collectAllGarbage(long horizon) {
+  void collectAllGarbage(long horizon) {
     environment.runUntilIdle();
     writeCheckpoint(horizon);
     store.collectGarbage(horizon, horizon);

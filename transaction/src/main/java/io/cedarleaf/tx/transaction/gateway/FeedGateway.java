@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -127,7 +126,7 @@ final class FeedGateway {
     return records.stream()
         .filter(feed -> part < feed.getAcknowledgedCount())
         .map(feed -> feed.getAcknowledged(part))
-        .reduce(EntryPositions.START, BinaryOperator.maxBy(EntryPositions.ORDER));
+        .reduce(EntryPositions.START, EntryPositions::selectLater);
   }
 
   /** Each shard has started at a timestamp of its own. */

@@ -2,7 +2,6 @@ package io.cedarleaf.tx.transaction.gateway;
 
 import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 
-import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.EntryPositions;
@@ -146,7 +145,7 @@ final class FeedRead {
     var transactions = new TreeMap<EntryPosition, FeedTransaction.Builder>(EntryPositions.ORDER);
     for (FeedReply reply : replies) {
       // mutation feed-whole-transactions: delete statement
-      end = Comparators.min(end, reply.getEnd(), EntryPositions.ORDER);
+      end = EntryPositions.selectEarlier(end, reply.getEnd());
       for (FeedTransaction part : reply.getTransactionsList()) {
         transactions
             .computeIfAbsent(FeedPosition.createBoundAt(part), _ -> FeedTransaction.newBuilder())
@@ -170,8 +169,7 @@ final class FeedRead {
     page.setCaughtUp(
         end.equals(resolvedEnd) || EntryPositions.ORDER.compare(resolvedEnd, position.next()) <= 0);
     // A shard's oldest intent can be below a position that an earlier leader has resolved.
-    FeedPosition next =
-        position.withNext(Comparators.max(end, position.next(), EntryPositions.ORDER));
+    FeedPosition next = position.withNext(EntryPositions.selectLater(end, position.next()));
     if (sizeBytes == 0 && !page.getCaughtUp() && loadCount < MAX_LOAD_COUNT) {
       client.releaseResult();
       loadChanges(next);

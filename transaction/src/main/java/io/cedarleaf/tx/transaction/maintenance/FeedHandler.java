@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction.maintenance;
 
-import com.google.common.collect.Comparators;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.Limits;
@@ -210,10 +209,8 @@ public final class FeedHandler {
               rows ->
                   loadValues(
                       rows.rows(),
-                      Comparators.min(
-                          Objects.requireNonNullElse(rows.next(), resolvedEnd),
-                          resolvedEnd,
-                          EntryPositions.ORDER))));
+                      EntryPositions.selectEarlier(
+                          Objects.requireNonNullElse(rows.next(), resolvedEnd), resolvedEnd))));
     }
 
     private void loadValues(List<ChangeRows.Row> rows, EntryPosition end) {

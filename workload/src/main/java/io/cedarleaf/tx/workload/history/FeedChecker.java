@@ -247,7 +247,8 @@ final class FeedChecker {
     String first =
         Collections.min(
             pagesByStart.keySet(),
-            Comparator.comparing(FeedChecker::rankSnapshotPosition).thenComparing(String::length));
+            Comparator.comparingInt(FeedChecker::rankSnapshotPosition)
+                .thenComparingInt(String::length));
     var start = FeedPosition.decodePosition(first);
     long snapshot = start.getResolvedTimestamp();
     List<KeyRecord> records = new ArrayList<>();

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatorSet {
   private final ReplicaState state;
   private final List<Replicator> replicators = new ArrayList<>();
-  // mutation raft-recovering-acknowledgment: replace statement with `private final Quorum quorum =
-  // new Quorum(this::getNamedNonce); private long getNamedNonce(int id) { return
-  // Memberships.getNonce(state.log.getMembership(), id); }`
   private final Quorum quorum = new Quorum(this::getNonce);
   // Increases across all peers, so that a peer that is removed and added again reuses no epoch.
   private long lastEpoch;
@@ -76,6 +73,8 @@ final class ReplicatorSet {
   /** Returns a query, which allocates nothing, for the highest value that a quorum has reached. */
   LongSupplier createQuorumQuery(LongSupplier ownValue, ToLongFunction<Replicator> peerValue) {
     IntToLongFunction valuesById = combineValues(ownValue, peerValue);
+    // mutation raft-recovering-acknowledgment: replace `state.log.getMembership()` with
+    // `Memberships.assignNonces(state.log.getMembership(), this::getNonce)`
     return () -> quorum.getReachedValue(state.log.getMembership(), valuesById);
   }
 

@@ -46,11 +46,21 @@ final class OutdatedVotersTest {
       name = "raft-non-voter-refusal",
       rule = "A non-voter with a newer log stops an all-voter election.")
   void electNobodyWhileANonVoterRefuses() {
-    long index = commitWithTrustedNodeC();
+    FakeDisk oldDiskA = nodeA.disk.createCopy();
+    nodeC.start();
+    assertNodeCBlocksOldDisks(commitOnAllNodes(), oldDiskA);
+  }
+
+  @Test
+  void electNobodyWhileANonVoterHasALaterGeneration() {
+    assertNodeCBlocksOldDisks(commitWithTrustedNodeC(), nodeA.disk);
+  }
+
+  private void assertNodeCBlocksOldDisks(long index, FakeDisk oldDiskA) {
     cluster.blockedMessages =
         message -> message.getSourceId() == nodeC.id && message.getControl().hasVoteRequest();
     nodeB.restartWith(oldDiskB);
-    nodeA.start();
+    nodeA.restartWith(oldDiskA);
     cluster.runTicks(1_000);
     assertThat(cluster.getLeader()).isNull();
 

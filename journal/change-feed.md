@@ -36,4 +36,5 @@ It must be below proposed commit records and aborts too. Those without home step
 - **Every shard stores every part's position.** Storing only its own parts would save acknowledgments, but tie the state to the shard's slots.
 - **The snapshot is the first pages of the feed,** not a separate pin. There is no second lifetime to renew, and no way to join the two wrongly.
 - **Acknowledging needs the write right.** A read token could otherwise release the history of another consumer, such as the backup.
+- **The maximum lag has a grace of 30 s on the leader's own clock.** Timestamps jump over a downtime, so a cluster that was off for an hour would have expired the feed of a consumer that had missed nothing.
 - **No long polling.** A waiting request would hold admission credits, and count as late. Clients pause for 100 ms instead.

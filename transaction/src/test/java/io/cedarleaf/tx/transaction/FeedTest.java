@@ -38,7 +38,6 @@ import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
-import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -136,9 +135,10 @@ class FeedTest extends Scenario {
       name = "feed-floor",
       rule = "A feed's page raises the floor to its resolved timestamp.")
   void commitWithEarlierOracleTimestampFollowsThePage() {
+    options.setPartCount(TestCluster.SHARD_COUNT);
     createFeed();
-    Filter validations = network.hold(TestNetwork.isCall(MessageType.VALIDATE, PARTICIPANT));
-    PendingResponse write = startCommit(id, add(KEY, 1));
+    Filter validations = holdValidatedReplies(PARTICIPANT);
+    PendingResponse write = startCommit(id, add(HOME_KEY, 1), add(KEY, 1));
     cluster.advanceMillis(20);
     long resolvedTimestamp = readPage().getResolvedTimestamp();
     validations.release();
@@ -270,7 +270,8 @@ class FeedTest extends Scenario {
     options.setMaxLagSeconds(60);
     createFeed();
     long snapshot = takeSnapshot();
-    cluster.advanceMillis(59_000);
+    // A consumer gets 30 s to catch up, since the lag may come from a downtime of the cluster.
+    cluster.advanceMillis(89_000);
     readPage();
     cluster.advanceMillis(8_000);
 

@@ -27,7 +27,9 @@ import io.cedarleaf.tx.transaction.state.ChangeDecoder;
 import io.cedarleaf.tx.transaction.state.FeedTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -36,11 +38,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of the calls for change feeds. */
 public final class FeedHandler {
+  /** Timestamps jump after a downtime of the cluster, during which no consumer could advance. */
+  private static final long GRACE_MILLIS = 30_000;
+
   private final Leadership leadership;
   private final FeedTable table;
 
   /** This replica has applied everything that will ever commit or abort up to this timestamp. */
   private long resolvedTimestamp;
+
+  /** For each feed above its maximum lag, when it expires. */
+  private Map<String, Long> expiryNanosByName = Map.of();
 
   public FeedHandler(Leadership leadership) {
     this.leadership = leadership;
@@ -54,19 +62,26 @@ public final class FeedHandler {
   /** Expires the feeds that hold the horizon for too long, or on a disk that has no room for it. */
   public void expireFeeds(long oracleTimestamp) {
     long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
+    Map<String, Long> deadlines = new HashMap<>();
     for (FeedRecord feed : table.listActiveFeeds()) {
       long lag = oracleTimestamp - FeedTable.getReleasedTimestamp(feed);
       int maxLagSeconds = feed.getOptions().getMaxLagSeconds();
-      // mutation feed-max-lag: replace condition with `false`
-      if (lag > Timestamps.toInterval(Timestamps.addMargin(Duration.ofSeconds(maxLagSeconds)))) {
-        proposeExpiry(feed, "its lag exceeded max_lag_seconds=" + maxLagSeconds);
-        continue;
+      if (lag > Timestamps.toInterval(Duration.ofSeconds(maxLagSeconds))) {
+        String name = feed.getOptions().getName();
+        long deadlineNanos =
+            expiryNanosByName.getOrDefault(name, leadership.context.getDeadlineNanos(GRACE_MILLIS));
+        deadlines.put(name, deadlineNanos);
+        // mutation feed-max-lag: replace condition with `false`
+        if (leadership.context.hasPassed(deadlineNanos)) {
+          proposeExpiry(feed, "its lag exceeded max_lag_seconds=" + maxLagSeconds);
+        }
       }
       // mutation feed-disk-space: replace condition with `false`
       if (lag > lifetime && leadership.log.isRetentionSpaceLow()) {
         proposeExpiry(feed, "a disk had no space for the changes that were not acknowledged");
       }
     }
+    expiryNanosByName = deadlines;
   }
 
   private void proposeExpiry(FeedRecord feed, String reason) {

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.workload.history.random;
 
+import io.cedarleaf.tx.api.CommitTimes;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AcknowledgeFeedRequest;
@@ -8,6 +10,7 @@ import io.cedarleaf.tx.api.proto.DeleteFeedRequest;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.CedartxClient;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,30 +72,54 @@ public final class FeedWorkload {
 
   /**
    * The future completes once the consumers have ended after {@link #stop}, and the feed is
-   * deleted. It fails if the feed expires.
+   * deleted. It fails if the feed expires before its maximum lag.
    */
   public CompletableFuture<Void> start() {
     List<PartReader> readers =
         IntStream.range(0, options.getPartCount()).mapToObj(PartReader::new).toList();
-    return executeUntilDefinite(Request.newBuilder().setCreateFeed(options))
+    var deletion = DeleteFeedRequest.newBuilder().setName(options.getName());
+    return fetchTimestamp()
         .thenCompose(
-            _ ->
-                AsyncLoops.runLoops(
-                    scheduler, readers.size(), part -> readers.get(part).readNextPage()))
-        .thenCompose(
-            _ ->
-                executeUntilDefinite(
-                    Request.newBuilder()
-                        .setDeleteFeed(DeleteFeedRequest.newBuilder().setName(options.getName()))))
+            firstTimestamp ->
+                executeUntilDefinite(Request.newBuilder().setCreateFeed(options))
+                    .thenCompose(
+                        _ ->
+                            AsyncLoops.runLoops(
+                                scheduler,
+                                readers.size(),
+                                part -> readers.get(part).readNextPage()))
+                    .exceptionallyCompose(
+                        failure -> acceptJustifiedExpiry(failure, firstTimestamp)))
+        .thenCompose(_ -> executeUntilDefinite(Request.newBuilder().setDeleteFeed(deletion)))
         .thenAccept(_ -> {});
   }
 
   /** Ends each consumer once it has every commit that was acknowledged before this call. */
   public CompletableFuture<Void> stop() {
+    return fetchTimestamp().thenAccept(timestamp -> endTimestamp = timestamp);
+  }
+
+  /** A jump of the clocks can make the timestamps pass the maximum lag. */
+  private CompletableFuture<Void> acceptJustifiedExpiry(Throwable failure, long firstTimestamp) {
+    return fetchTimestamp()
+        .thenAccept(
+            timestamp -> {
+              Duration elapsed =
+                  Duration.between(
+                      CommitTimes.toInstant(firstTimestamp), CommitTimes.toInstant(timestamp));
+              if (!(failure.getCause() instanceof InvalidRequestException refusal)
+                  || refusal.getCode() != RefusalCode.FEED_EXPIRED
+                  || elapsed.toSeconds() < options.getMaxLagSeconds()) {
+                throw new CompletionException(failure);
+              }
+            });
+  }
+
+  private CompletableFuture<Long> fetchTimestamp() {
     return executeUntilDefinite(
             Request.newBuilder()
                 .setRead(ReadRequest.newBuilder().addKeys(Steps.key(options.getName(), ""))))
-        .thenAccept(response -> endTimestamp = response.getReadResult().getSnapshot());
+        .thenApply(response -> response.getReadResult().getSnapshot());
   }
 
   /** Returns how many transactions the consumers have received, repeated ones included. */
@@ -112,7 +140,8 @@ public final class FeedWorkload {
                                   CompletableFuture.completedFuture(response);
                               case UNAVAILABLE, OVERLOADED -> executeUntilDefinite(request);
                               default ->
-                                  throw new IllegalStateException(
+                                  throw new InvalidRequestException(
+                                      response.getRefusal().getCode(),
                                       "the request %s got %s"
                                           .formatted(request, response.getRefusal()));
                             }));

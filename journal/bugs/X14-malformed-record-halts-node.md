@@ -12,7 +12,7 @@ step lists and every Protocol Buffers message. It drops a record that fails, whi
 
 **Tests.** `MalformedRecordTest`; the patch is `transport-malformed-record`.
 
-**Cost.** Each received record is walked twice, and a Protocol Buffers body, such as a read's result, is parsed twice. Not measured.
+**Cost.** Each received record is walked twice. The first version also parsed each Protocol Buffers body twice, which [doubled the allocation of a save](../record-decoding.md).
 
 ## Records that decode but violate the protocol
 

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.transaction.gateway.ResponseSink;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
+import io.cedarleaf.tx.transaction.rpc.MessageStructure;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
@@ -42,6 +43,7 @@ public final class TransactionService {
   private final Int2ObjectHashMap<GroupReplica> replicas = new Int2ObjectHashMap<>();
   private final UnsafeBuffer receivedBytes = BufferViews.createView();
   private final TransactionMessage receivedMessage = new TransactionMessage();
+  private final MessageStructure messageStructure = new MessageStructure();
   private final LoopScratch scratch = new LoopScratch();
   private final BitSet groupsWithDataLoss = new BitSet();
   private final int[] callCountsByGroup;
@@ -116,10 +118,17 @@ public final class TransactionService {
     gateway.submit(request, sink);
   }
 
-  /** Handles a {@link TransactionMessage}, whose bytes need to be valid during this call only. */
-  public void receive(int sourceNodeId, DirectBuffer buffer, int offset, int length) {
-    receivedBytes.wrap(buffer, offset, length);
-    receivedMessage.wrap(receivedBytes);
+  /**
+   * Decodes the {@link TransactionMessage} that fills buffer, and throws a RuntimeException if it
+   * is malformed. Changes no state of the protocol.
+   */
+  public void checkMessage(DirectBuffer buffer) {
+    receivedBytes.wrap(buffer);
+    messageStructure.checkMessage(receivedMessage.wrap(receivedBytes), context.shardMap);
+  }
+
+  /** Handles the message that has just passed checkMessage. Keeps no reference to its bytes. */
+  public void receiveCheckedMessage(int sourceNodeId) {
     // A loop that has missed a data loss may rely on lost leaders, including a lost oracle.
     // mutation loss-refuse-validation: replace condition with `true`
     // mutation loss-drop-reply: replace condition with `true`

@@ -174,10 +174,9 @@ public final class TestCluster {
     }
     for (TestNetwork.Envelope envelope : network.takeMessages()) {
       DirectBuffer buffer = envelope.message().getBuffer();
-      nodes
-          .get(envelope.targetId())
-          .service
-          .receive(envelope.sourceId(), copyToDirectMemory(buffer), 0, buffer.capacity());
+      TransactionService service = nodes.get(envelope.targetId()).service;
+      service.checkMessage(copyToDirectMemory(buffer));
+      service.receiveCheckedMessage(envelope.sourceId());
       progressed = true;
     }
     return progressed;

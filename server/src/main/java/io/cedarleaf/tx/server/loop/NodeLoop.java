@@ -183,7 +183,7 @@ public final class NodeLoop implements AutoCloseable {
             localFrames,
             scrubber,
             new RaftComponent(context.getTimer(), replicasByGroup, transactions),
-            new TransactionComponent(context, frameBatcher, transactions),
+            new TransactionComponent(frameBatcher, transactions),
             frameBudget,
             linkMonitor,
             announcer,

@@ -2,7 +2,6 @@ package io.cedarleaf.tx.transaction.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.Parser;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.StepType;
@@ -11,10 +10,9 @@ import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.FeedCall;
-import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.runtime.KeyListReader;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.sbe.CommitCallDecoder;
@@ -36,12 +34,22 @@ import org.jspecify.annotations.Nullable;
 public final class MessageStructure {
   private static final int OFFSET = TransactionMessage.BODY_OFFSET;
 
-  private MessageStructure() {}
+  private final TimestampReplyDecoder timestampReply = new TimestampReplyDecoder();
+  private final SettleCallDecoder settleCall = new SettleCallDecoder();
+  private final SettledReplyDecoder settledReply = new SettledReplyDecoder();
+  private final ReadCallDecoder readCall = new ReadCallDecoder();
+  private final StepReader steps = new StepReader();
+  private final UnsafeBuffer keyList = BufferViews.createView();
+  private final KeyListReader keys = new KeyListReader();
+  private final WireValidator readResult = new WireValidator(ReadResult.getDescriptor());
 
-  /** Throws a RuntimeException unless buffer holds a whole message that its group can handle. */
-  public static void checkMessage(DirectBuffer buffer, ShardMap shardMap) {
+  /**
+   * Throws a RuntimeException unless message, which must fill its buffer, is whole and its group
+   * can handle it. message keeps a parsed body for its handler. Allocates nothing for the others.
+   */
+  public void checkMessage(TransactionMessage message, ShardMap shardMap) {
+    DirectBuffer buffer = message.getBuffer();
     checkArgument(buffer.capacity() >= OFFSET, "the message has no header");
-    TransactionMessage message = new TransactionMessage().wrap(buffer);
     // mutation transport-invalid-header: delete statement
     checkHeader(message, shardMap);
     int endOffset =
@@ -52,18 +60,15 @@ public final class MessageStructure {
           case COMMITTED -> OFFSET + CommittedReplyDecoder.BLOCK_LENGTH;
           case VALIDATED -> OFFSET + ValidatedReplyDecoder.BLOCK_LENGTH;
           case TIMESTAMP ->
-              new TimestampReplyDecoder()
+              timestampReply
                   .wrap(buffer, OFFSET, TimestampReplyDecoder.BLOCK_LENGTH, 0)
                   .sbeSkip()
                   .limit();
           case READ -> skipRead(buffer);
           case SETTLE ->
-              new SettleCallDecoder()
-                  .wrap(buffer, OFFSET, SettleCallDecoder.BLOCK_LENGTH, 0)
-                  .sbeSkip()
-                  .limit();
+              settleCall.wrap(buffer, OFFSET, SettleCallDecoder.BLOCK_LENGTH, 0).sbeSkip().limit();
           case SETTLED ->
-              new SettledReplyDecoder()
+              settledReply
                   .wrap(buffer, OFFSET, SettledReplyDecoder.BLOCK_LENGTH, 0)
                   .sbeSkip()
                   .limit();
@@ -72,11 +77,19 @@ public final class MessageStructure {
           case VALIDATE ->
               skipSteps(
                   buffer, OFFSET + ValidateCallDecoder.BLOCK_LENGTH, /* hasAllSteps= */ false);
-          // mutation transport-invalid-call: replace `skipCall(buffer)` with
-          // `skipMessage(Call.parser(), buffer)`
-          case CALL -> skipCall(buffer);
-          case REPLY -> skipMessage(Reply.parser(), buffer);
-          case READ_RESULT -> skipMessage(ReadResult.parser(), buffer);
+          case CALL -> {
+            // mutation transport-invalid-call: replace statement with `message.getCall();`
+            checkCall(message.getCall());
+            yield buffer.capacity();
+          }
+          case REPLY -> {
+            var _ = message.getReply();
+            yield buffer.capacity();
+          }
+          case READ_RESULT -> {
+            readResult.checkMessage(buffer, OFFSET, buffer.capacity());
+            yield buffer.capacity();
+          }
           case NULL_VAL -> throw new IllegalArgumentException("the message has no type");
         };
     checkArgument(
@@ -100,17 +113,16 @@ public final class MessageStructure {
           case REPLY -> message.isReply() && (isShard || group == metadataGroup);
           case NULL_VAL -> false;
         };
-    checkArgument(
-        isValid,
-        "a message of type=%s has group=%s and callerLoopIndex=%s",
-        message.getType(),
-        group,
-        message.getCallerLoopIndex());
+    if (!isValid) {
+      throw new IllegalArgumentException(
+          "a message of type=%s has group=%d and callerLoopIndex=%d"
+              .formatted(message.getType(), group, message.getCallerLoopIndex()));
+    }
   }
 
-  private static int skipSteps(DirectBuffer buffer, int offset, boolean hasAllSteps) {
+  private int skipSteps(DirectBuffer buffer, int offset, boolean hasAllSteps) {
     int endOffset = offset;
-    var steps = new StepReader().wrap(buffer, offset, buffer.capacity() - offset);
+    steps.wrap(buffer, offset, buffer.capacity() - offset);
     for (int position = 0; steps.next(); position++) {
       // mutation transport-invalid-step: delete `&& isOperation(steps.getOperation())`
       checkArgument(
@@ -127,20 +139,18 @@ public final class MessageStructure {
     return endOffset;
   }
 
-  private static int skipRead(DirectBuffer buffer) {
-    var call = new ReadCallDecoder().wrap(buffer, OFFSET, ReadCallDecoder.BLOCK_LENGTH, 0);
-    var keyList = new UnsafeBuffer();
+  private int skipRead(DirectBuffer buffer) {
+    ReadCallDecoder call = readCall.wrap(buffer, OFFSET, ReadCallDecoder.BLOCK_LENGTH, 0);
     call.wrapKeys(keyList);
-    var keys = new KeyListReader();
     for (keys.wrap(keyList); keys.next(); ) {
       checkArgument(keys.getKey().isWellFormed(), "a read has an invalid key");
     }
+    keys.clear();
+    BufferViews.clearView(keyList);
     return call.sbeRewind().sbeSkip().limit();
   }
 
-  private static int skipCall(DirectBuffer buffer) {
-    Call call =
-        ProtoBuffers.parseInPlace(Call.parser(), buffer, OFFSET, buffer.capacity() - OFFSET);
+  private static void checkCall(Call call) {
     boolean isValid =
         switch (call.getBodyCase()) {
           case REQUEST -> isShardRequest(call.getRequest());
@@ -153,7 +163,6 @@ public final class MessageStructure {
           default -> true;
         };
     checkArgument(isValid, "a call of type=%s has no valid body", call.getBodyCase());
-    return buffer.capacity();
   }
 
   private static boolean isFeedCall(FeedCall call) {
@@ -187,10 +196,5 @@ public final class MessageStructure {
 
   private static boolean isOperation(@Nullable Operation operation) {
     return operation != null && StepType.findType(operation) != null;
-  }
-
-  private static int skipMessage(Parser<?> parser, DirectBuffer buffer) {
-    ProtoBuffers.parseInPlace(parser, buffer, OFFSET, buffer.capacity() - OFFSET);
-    return buffer.capacity();
   }
 }

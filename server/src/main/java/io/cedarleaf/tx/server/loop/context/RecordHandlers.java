@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The handler of each kind of record that one loop receives. */
 public final class RecordHandlers {
@@ -29,10 +30,10 @@ public final class RecordHandlers {
   @SuppressWarnings("unchecked") // Equal parsers have the same message type.
   public <T> void addListener(RecordKind kind, Parser<T> parser, MessageListener<T> listener) {
     if (handlersByKind.get(kind) instanceof MessageHandler<?> handler
-        && handler.parser().equals(parser)) {
-      ((MessageHandler<T>) handler).listeners().add(listener);
+        && handler.parser.equals(parser)) {
+      ((MessageHandler<T>) handler).listeners.add(listener);
     } else {
-      addHandler(kind, new MessageHandler<>(parser, new ArrayList<>(List.of(listener))));
+      addHandler(kind, new MessageHandler<>(parser, listener));
     }
   }
 
@@ -47,16 +48,25 @@ public final class RecordHandlers {
     return requireNonNull(handlersByKind.get(kind));
   }
 
-  private record MessageHandler<T>(Parser<T> parser, List<MessageListener<T>> listeners)
-      implements RecordHandler {
+  private static final class MessageHandler<T> implements RecordHandler {
+    final Parser<T> parser;
+    final List<MessageListener<T>> listeners = new ArrayList<>();
+    private @Nullable T checkedMessage;
+
+    MessageHandler(Parser<T> parser, MessageListener<T> listener) {
+      this.parser = parser;
+      listeners.add(listener);
+    }
+
     @Override
     public void checkRecord(FrameReader record) {
-      ProtoBuffers.parseInPlace(parser, record.getBody(), 0, record.getBody().capacity());
+      checkedMessage = ProtoBuffers.parseMessage(parser, record.getBody());
     }
 
     @Override
     public void handleRecord(FrameReader record) {
-      T message = ProtoBuffers.parseMessage(parser, record.getBody());
+      T message = requireNonNull(checkedMessage);
+      checkedMessage = null;
       for (MessageListener<T> listener : listeners) {
         listener.receiveMessage(record.getOriginNodeId(), record.getTarget(), message);
       }

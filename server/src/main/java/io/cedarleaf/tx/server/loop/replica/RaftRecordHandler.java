@@ -13,11 +13,13 @@ import io.cedarleaf.tx.server.frame.FrameReader;
 import io.cedarleaf.tx.server.loop.context.RecordHandler;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks received Raft messages, and passes them to their replicas. */
 final class RaftRecordHandler implements RecordHandler {
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final RaftMessage raftMessage = new RaftMessage();
+  private @Nullable ReplicaDriver targetReplica;
 
   RaftRecordHandler(Map<Integer, ReplicaDriver> replicasByGroup) {
     this.replicasByGroup = replicasByGroup;
@@ -25,25 +27,24 @@ final class RaftRecordHandler implements RecordHandler {
 
   @Override
   public void checkRecord(FrameReader record) {
-    checkRaftMessage(record.getBody());
-    ReplicaDriver replica = replicasByGroup.get(record.getTarget());
-    if (replica != null) {
-      replica.getRaft().checkMessage(raftMessage.wrapBuffer(record.getBody()));
+    checkRaftMessage(raftMessage.wrapBuffer(record.getBody()));
+    targetReplica = replicasByGroup.get(record.getTarget());
+    if (targetReplica != null) {
+      targetReplica.getRaft().checkMessage(raftMessage);
     }
   }
 
   @Override
   public void handleRecord(FrameReader record) {
-    DirectBuffer body = record.getBody();
-    ReplicaDriver replica = replicasByGroup.get(record.getTarget());
-    if (replica != null && replica.tryAcceptRaftRecord(body.capacity())) {
-      replica.getRaft().receive(raftMessage.wrapBuffer(body));
+    ReplicaDriver replica = targetReplica;
+    if (replica != null && replica.tryAcceptRaftRecord(record.getBody().capacity())) {
+      replica.getRaft().receive(raftMessage);
       replica.markRaftChanged();
     }
   }
 
-  private static void checkRaftMessage(DirectBuffer body) {
-    RaftMessage message = new RaftMessage().wrapBuffer(body);
+  private static void checkRaftMessage(RaftMessage message) {
+    DirectBuffer body = message.getBuffer();
     if (message.hasAppendRequest()) {
       AppendRequestDecoder request = message.getAppendRequest();
       for (AppendRequestDecoder.EntriesDecoder entry : request.entries()) {

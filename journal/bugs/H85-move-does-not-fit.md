@@ -25,7 +25,7 @@ or that fits only after garbage collection, can wait 10 minutes. A shard that fi
 
 The longer heartbeats exposed [P28](P28-seed-dependent-load-tests.md).
 
-**Still open.** Each has an expected failure in `MoveSpaceTest`, in this order: `withdrawsMoveBeforeSmallDiskReachesItsReserve`, `doesNotRestartMoveOfUnderestimatedShardRepeatedly`
+**Three later finds,** which [the disk budget](../disk-budget.md) fixed. Each had an expected failure in `MoveSpaceTest`, in this order: `withdrawsMoveBeforeSmallDiskReachesItsReserve`, `doesNotRestartMoveOfUnderestimatedShardRepeatedly`
 and `withdrawsMoveWithTwoTargetsThatApproachTheirReserves`. The first two model the copy's size as a constant rate of growth.
 
 - On a small disk a withdrawal comes too late. In the second scenario, with a build whose trial delay was 15 s, the trial moves took three disks up to 40 MiB below their reserve of 100 MiB.

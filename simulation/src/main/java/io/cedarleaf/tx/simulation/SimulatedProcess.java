@@ -5,6 +5,7 @@ import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
+import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -28,6 +29,7 @@ final class SimulatedProcess {
   private final EventQueue events;
   private final RandomGenerator random;
   private final long clockOriginNanos;
+  private final DiskBudget diskBudget = new DiskBudget();
   private final NodeMemoryBudget budget = NodeMemoryBudget.createForProcess(HEAP_BYTES, HEAP_BYTES);
   private final List<NodeLoop> loops = new ArrayList<>();
   private final List<Environment> environments = new ArrayList<>();
@@ -264,6 +266,11 @@ final class SimulatedProcess {
     @Override
     public NodeMemoryBudget getMemoryBudget() {
       return budget;
+    }
+
+    @Override
+    public DiskBudget getDiskBudget() {
+      return diskBudget;
     }
 
     @Override

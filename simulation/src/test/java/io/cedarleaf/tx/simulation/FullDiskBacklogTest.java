@@ -115,13 +115,13 @@ class FullDiskBacklogTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-backlog-restart",
+      rule = "A restart does not renew the allowance of an exhausted follower.")
   void boundsTheStoredBacklogAcrossRestarts() {
     long storedBytes = measureCatchUpBytes(3);
 
-    KnownBug.expectFailure(
-        "H63",
-        "stored bytes",
-        () -> assertThat(storedBytes).as("stored bytes").isLessThanOrEqualTo(AVAILABLE_BYTES / 4));
+    assertThat(storedBytes).as("stored bytes").isLessThanOrEqualTo(AVAILABLE_BYTES / 4);
   }
 
   /** Returns the size of the values that an exhausted follower stores in startCount starts. */

@@ -8,9 +8,11 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.server.frame.FrameCopy;
+import io.cedarleaf.tx.server.frame.FrameRecord;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -104,14 +106,14 @@ class MoveSpaceTest extends ScriptedTest {
     cluster.runFor(MINUTE);
 
     List<Integer> voterIds = getPlacement().getNodeIdsList();
-    KnownBug.expectFailure(
-        "H85",
-        "the voters",
-        () -> assertThat(voterIds).as("the voters").doesNotContainAnyElementsOf(spareIds));
+    assertThat(voterIds).as("the voters").doesNotContainAnyElementsOf(spareIds);
   }
 
   /** Models a shard of 256 MiB at the default rate of 32 MiB/s, and disks of 1,000 MiB. */
   @Test
+  @DetectsMutation(
+      name = "disk-move-floor",
+      rule = "The target of a move installs no chunk below the floor of moves.")
   void withdrawsMoveBeforeSmallDiskReachesItsReserve() {
     startLoadedCluster(/* rebuildDelayMillis= */ 2_000);
 
@@ -119,14 +121,14 @@ class MoveSpaceTest extends ScriptedTest {
         runRebuild(/* reserveMib= */ 100, /* initialAvailableMib= */ 162, /* mibPerSecond= */ 32);
 
     assertThat(result.startCount()).isPositive();
-    KnownBug.expectFailure(
-        "H85",
-        "available MiB",
-        () -> assertThat(result.minAvailableMib()).as("available MiB").isGreaterThanOrEqualTo(100));
+    assertThat(result.minAvailableMib()).as("available MiB").isGreaterThanOrEqualTo(100);
   }
 
   /** Models a shard of 480 MiB, which would leave its target 1.04 reserves. */
   @Test
+  @DetectsMutation(
+      name = "membership-space-backoff",
+      rule = "A shard whose moves do not fit waits before the next.")
   void doesNotRestartMoveOfUnderestimatedShardRepeatedly() {
     startLoadedCluster(/* rebuildDelayMillis= */ 2_000);
 
@@ -134,18 +136,16 @@ class MoveSpaceTest extends ScriptedTest {
         runRebuild(RESERVE_MIB, START_THRESHOLD_MIB + 12, /* mibPerSecond= */ 60);
 
     assertThat(result.startCount()).isPositive();
-    KnownBug.expectFailure(
-        "H85",
-        "started moves",
-        () -> assertThat(result.startCount()).as("started moves").isLessThanOrEqualTo(3));
+    assertThat(result.startCount()).as("started moves").isLessThanOrEqualTo(3);
   }
 
   /**
-   * Kills the source and runs for a minute. While the map lists a spare node, its copy grows by
-   * mibPerSecond for the 8 s that the transfer takes.
+   * Kills the source and runs for a minute. While the map lists a spare node, its copy grows with
+   * each chunk that it has installed, by mibPerSecond in the 8 s that a whole transfer takes.
    */
   private RebuildResult runRebuild(int reserveMib, int initialAvailableMib, int mibPerSecond) {
-    long[] startNanos = new long[cluster.getNodes().size()];
+    long[] chunkCounts = new long[cluster.getNodes().size()];
+    cluster.getNetwork().setFrameObserver((_, frame) -> countInstalledChunks(frame, chunkCounts));
     cluster.getNode(sourceId).kill();
     Set<Integer> targetIds = new HashSet<>();
     int startCount = 0;
@@ -154,11 +154,11 @@ class MoveSpaceTest extends ScriptedTest {
       for (int nodeId : spareIds) {
         if (!Sharding.getReplicaNodes(cluster.getMap(), 0).contains(nodeId)) {
           targetIds.remove(nodeId);
-          startNanos[nodeId] = getNowNanos();
+          chunkCounts[nodeId] = 0;
         } else if (targetIds.add(nodeId)) {
           startCount++;
         }
-        double copySeconds = Math.min(8, (getNowNanos() - startNanos[nodeId]) / 1e9);
+        double copySeconds = Math.min(8, chunkCounts[nodeId] / 2.0);
         long availableMib = initialAvailableMib - Math.round(mibPerSecond * copySeconds);
         setDiskSpace(nodeId, reserveMib, availableMib);
         minAvailableMib = Math.min(minAvailableMib, availableMib);
@@ -167,6 +167,16 @@ class MoveSpaceTest extends ScriptedTest {
     }
     spareIds.forEach(nodeId -> setAvailableMib(nodeId, 5 * RESERVE_MIB));
     return new RebuildResult(startCount, minAvailableMib);
+  }
+
+  private static void countInstalledChunks(FrameCopy frame, long[] chunkCounts) {
+    for (FrameRecord record : frame.records()) {
+      if (Envelope.decodeRecord(record) instanceof SnapshotMessage message && message.hasStatus()) {
+        // The sequence is that of the next chunk, and the first one has 1.
+        int nodeId = frame.sourceNodeId();
+        chunkCounts[nodeId] = Math.max(chunkCounts[nodeId], message.getSequence() - 1);
+      }
+    }
   }
 
   private void startLoadedCluster(int rebuildDelayMillis) {

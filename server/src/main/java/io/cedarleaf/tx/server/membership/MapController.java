@@ -205,6 +205,7 @@ final class MapController {
     if (!input.equals(lastPlanInput)) {
       var planner = new MovePlanner(editor, health, constraints);
       planner.planMoves();
+      planner.listWithdrawnShards().forEach(shard -> spaceTracker.addWithdrawal(shard, nowTick));
       shardsAwaitingSpaceCount = planner.countShardsAwaitingSpace();
       lastPlanInput = editor.getMap().getVersion() == map.getVersion() ? input : null;
     }

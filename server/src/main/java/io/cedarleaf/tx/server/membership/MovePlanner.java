@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -87,6 +88,8 @@ final class MovePlanner {
   /** The source, or NO_NODE, of each repair whose only possible targets are in insufficientIds. */
   private final Map<Integer, Integer> deferredSourceIdsByShard = new TreeMap<>();
 
+  private final List<Integer> withdrawnShards = new ArrayList<>();
+
   /** The first of candidateIds in each zone. */
   private final List<Integer> leastLoadedIds = new ArrayList<>();
 
@@ -116,14 +119,14 @@ final class MovePlanner {
     }
     countReplicas();
     shrinkMetadataGroup();
-    // mutation membership-space-withdrawal: delete statement
-    withdrawMovesNearReserve();
     // A group with a dead replica is one failure away from losing its majority.
     repairGroups(health::isDead);
     // mutation membership-planner-failed-disk: delete statement
     repairGroups(constraints.failedDiskIds()::get);
     // mutation membership-planner-exhausted-target: delete statement
     replaceExhaustedTargets();
+    // mutation membership-space-withdrawal: delete statement
+    withdrawMovesNearReserve();
     repairGroups(nodeId -> nodes.get(nodeId).getState() != MemberState.ACTIVE);
     addMissingReplicas();
     // mutation membership-space-trial: delete statement
@@ -141,6 +144,16 @@ final class MovePlanner {
   /** Returns how many shards planMoves left unrepaired because no target has space. */
   int countShardsAwaitingSpace() {
     return deferredSourceIdsByShard.size();
+  }
+
+  /** Returns the shards from whose moves planMoves has withdrawn a target. */
+  List<Integer> listWithdrawnShards() {
+    return withdrawnShards;
+  }
+
+  /** Returns whether shard must wait before it is copied to another node. */
+  private boolean isDelayed(int shard) {
+    return constraints.space().delayedShards().get(shard) || withdrawnShards.contains(shard);
   }
 
   private void finishDecommissions() {
@@ -239,26 +252,48 @@ final class MovePlanner {
   }
 
   /**
-   * Makes the previous voters the target of each transfer that is about to stop the writes of its
-   * receiver's shards. That ends the move, so the receiver deletes its partial copy. Only the
-   * replacement of one voter is withdrawn, because no group may lose a promoted learner otherwise.
+   * Takes each transfer that has no more room out of its move. Its receiver then deletes the copy.
    */
   private void withdrawMovesNearReserve() {
     SpaceConstraints space = constraints.space();
     for (int shard = 0;
         shard < shardMap.getShardCount() && !space.nearReserveIds().isEmpty();
         shard++) {
-      if (!getPlacement(shard).hasMove() || space.transferredGroups().get(shard)) {
+      List<Integer> fullIds =
+          listIncomingIds(shard).stream().filter(space.nearReserveIds()::get).toList();
+      if (!fullIds.isEmpty()
+          && !space.transferredGroups().get(shard)
+          && health.hasLiveMajority(getPlacement(shard).getNodeIdsList())) {
+        withdrawTargets(shard, fullIds);
+      }
+    }
+  }
+
+  /** Puts the voters that fullIds were to replace back into the target, the live ones first. */
+  private void withdrawTargets(int shard, List<Integer> fullIds) {
+    List<Integer> previousIds = getPlacement(shard).getNodeIdsList();
+    List<Integer> targetIds = new ArrayList<>(getTargetIds(shard));
+    Iterator<Integer> replacedIds =
+        previousIds.stream()
+            .filter(nodeId -> !targetIds.contains(nodeId))
+            .sorted(Comparator.comparing(nodeId -> !health.isLive(nodeId)))
+            .toList()
+            .iterator();
+    for (Integer fullId : fullIds) {
+      if (!replacedIds.hasNext()) {
+        targetIds.remove(fullId);
         continue;
       }
-      List<Integer> incomingIds = listIncomingIds(shard);
-      List<Integer> previousIds = getPlacement(shard).getNodeIdsList();
-      if (incomingIds.size() == 1
-          && space.nearReserveIds().get(incomingIds.getFirst())
-          && previousIds.size() == getTargetIds(shard).size()
-          && health.hasLiveMajority(previousIds)) {
-        setTarget(shard, previousIds);
+      int replacedId = replacedIds.next();
+      // One of several targets may be promoted already, and must not give way to a dead node.
+      if (health.isLive(replacedId) || listIncomingIds(shard).size() == 1) {
+        targetIds.set(targetIds.indexOf(fullId), replacedId);
       }
+    }
+    if (!targetIds.equals(getTargetIds(shard))) {
+      withdrawnShards.add(shard);
+      setTarget(
+          shard, Set.copyOf(targetIds).equals(Set.copyOf(previousIds)) ? previousIds : targetIds);
     }
   }
 
@@ -277,7 +312,7 @@ final class MovePlanner {
       trialIds.removeIf(nodeId -> incomingCounts[nodeId] > 0);
       int sourceId = requireNonNull(deferredSourceIdsByShard.get(shard));
       int targetId = chooseTarget(shard, sourceId, trialIds);
-      if (targetId != NO_NODE && canChangeTarget(shard)) {
+      if (targetId != NO_NODE && canChangeTarget(shard) && !isDelayed(shard)) {
         startMove(shard, sourceId, targetId);
       }
     }
@@ -359,7 +394,8 @@ final class MovePlanner {
       startMove(group, sourceId, targetId);
     } else if (targetId == NO_NODE
         && shardMap.isShard(group)
-        && chooseTarget(group, sourceId, insufficientIds) != NO_NODE) {
+        && chooseTarget(group, sourceId, isDelayed(group) ? candidateIds : insufficientIds)
+            != NO_NODE) {
       deferredSourceIdsByShard.putIfAbsent(group, sourceId);
     }
   }
@@ -421,10 +457,10 @@ final class MovePlanner {
     if (group == shardMap.getMetadataGroup()) {
       return chooseTarget(group, sourceId, candidateIds);
     }
-    List<Integer> eligibleIds = new ArrayList<>(shardCandidateIds);
+    List<Integer> eligibleIds = new ArrayList<>(isDelayed(group) ? List.of() : shardCandidateIds);
     // A move can return to a previous voter, which still stores the shard.
     for (int nodeId : getPlacement(group).getNodeIdsList()) {
-      if (constraints.space().insufficientIds().get(nodeId) && candidateIds.contains(nodeId)) {
+      if (!eligibleIds.contains(nodeId) && candidateIds.contains(nodeId)) {
         eligibleIds.add(nodeId);
       }
     }

@@ -21,6 +21,7 @@ import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
 import io.cedarleaf.tx.server.transport.TurnEventLoop;
+import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.file.DiskDirectory;
 import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
@@ -72,6 +73,10 @@ public final class LoopThread
   private final IntFunction<LoopThread> siblings;
   private final PeerSecurity security;
   private final StageMetrics stageMetrics;
+
+  /** Only that of loop 0 is used. */
+  private final DiskBudget diskBudget = new DiskBudget();
+
   private final NodeMemoryBudget budget;
   private final Consumer<Throwable> fatalErrorHandler;
   private final TurnEventLoop eventLoop;
@@ -384,6 +389,11 @@ public final class LoopThread
       stopped = true;
       fatalErrorHandler.accept(new IllegalStateException(message + ": " + cause, cause));
     }
+  }
+
+  @Override
+  public DiskBudget getDiskBudget() {
+    return siblings.apply(0).diskBudget;
   }
 
   @Override

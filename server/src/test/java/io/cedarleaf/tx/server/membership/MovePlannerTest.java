@@ -48,6 +48,19 @@ class MovePlannerTest {
   }
 
   @Test
+  void withdrawsAnAddedReplicaWhoseTargetApproachesItsReserve() {
+    createCluster(1, 1, 1);
+    IntStream.range(1, 3).forEach(nodeId -> joinNode(describeNode(nodeId, 1)));
+    map = planMoves();
+    int targetId = map.getShards(0).getMove().getAddedNodeIds(0);
+
+    constraints.space().nearReserveIds().set(targetId);
+    map = planMoves();
+
+    assertThat(Sharding.getTargetNodes(map, 0)).containsExactly(0);
+  }
+
+  @Test
   void rebuildsAMachineWithSeveralNodesOnOtherMachines() {
     createCluster(12, 60, 2);
     deadIds.set(0, 2);

@@ -2,7 +2,8 @@ package io.cedarleaf.tx.storage.blob;
 
 import static java.util.Comparator.comparingDouble;
 
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import java.util.List;
@@ -103,8 +104,8 @@ final class CollectionPolicy {
 
   /** Falls to 0 just above the reserve, so that garbage never keeps a node refusing new data. */
   private double limitSpace(double freeBytes) {
-    long reserveBytes = DiskReserve.computeReserveBytes(options.directory().getCapacityBytes());
-    double resumeBytes = (1 + DiskReserve.HYSTERESIS_RATIO) * reserveBytes / storeCount;
+    long reserveBytes = DiskBudget.computeReserveBytes(options.directory());
+    double resumeBytes = (double) Use.NEW_DATA.computeResumeBytes(reserveBytes) / storeCount;
     return Math.clamp(RESERVE_SLOPE * (freeBytes - resumeBytes), 0, freeBytes);
   }
 

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +21,9 @@ import org.rocksdb.SstFileMetaData;
  * new data, which a full node refuses.
  */
 final class CompactionSpace {
-  /** Compaction is urgent while less than this many reserves are available. */
-  private static final int RESERVE_COUNT = 2;
 
   /** It may rewrite the whole table, which pays only if one row in this many is a deletion. */
   private static final int MAX_ROWS_PER_DELETION = 50;
-
-  /** Compactions leave this fraction of the reserve to flushes and the log. */
-  private static final int MARGIN_DIVISOR = 10;
 
   /** A flush fails above the file manager's limit, so only its buffer may restrict compactions. */
   private static final long FILE_LIMIT_BYTES = 1L << 60;
@@ -95,9 +91,9 @@ final class CompactionSpace {
     // mutation disk-full-running-compactions: delete statement
     pendingOutputBytes = estimatePendingOutputBytes();
     limitCompactions();
-    long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
+    long reserveBytes = DiskBudget.computeReserveBytes(directory);
     long availableBytes = directory.getAvailableBytes();
-    nearlyFull = availableBytes < RESERVE_COUNT * reserveBytes;
+    nearlyFull = availableBytes < Use.SLACK.computeFloorBytes(reserveBytes);
     boolean needed =
         nearlyFull
             && (hasManyDeletions(listLevels(families.getFirst()))
@@ -125,13 +121,11 @@ final class CompactionSpace {
    */
   static void limitCompactions(
       SstFileManager fileManager, LogDirectory directory, long otherPendingOutputBytes) {
-    long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
-    long usableBytes =
-        directory.getAvailableBytes() - otherPendingOutputBytes - reserveBytes / MARGIN_DIVISOR;
+    long usableBytes = Use.COMPACTIONS.measureRoomBytes(directory) - otherPendingOutputBytes;
     fileManager.setMaxAllowedSpaceUsage(FILE_LIMIT_BYTES);
     // A compaction starts only if the files, the inputs of all compactions and the buffer fit.
     fileManager.setCompactionBufferSize(
-        reserveBytes == 0
+        DiskBudget.computeReserveBytes(directory) == 0
             ? 0
             : FILE_LIMIT_BYTES - fileManager.getTotalSize() - Math.max(0, usableBytes));
   }
@@ -150,9 +144,7 @@ final class CompactionSpace {
    * admits its own against all available space, and learns of the others' a second later.
    */
   static boolean needsSerialCompaction(LogDirectory directory, long totalBytes) {
-    long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
-    return reserveBytes > 0
-        && directory.getAvailableBytes() - totalBytes < RESERVE_COUNT * reserveBytes;
+    return !Use.SLACK.hasRoom(directory, totalBytes);
   }
 
   /** Returns the space that the running compactions of all tables still need. Thread-safe. */
@@ -207,12 +199,11 @@ final class CompactionSpace {
    * Without those, no write would make that compaction due.
    */
   private boolean isBlockingDeletions(long availableBytes, long reserveBytes) {
-    double resumeRatio = 1.0 / DiskReserve.EXHAUSTED_DIVISOR + DiskReserve.HYSTERESIS_RATIO;
     // mutation disk-full-blocked-deletions: replace `level0CompactionBytes > 0` with
     // `level0CompactionBytes < 0`
     return level0CompactionBytes > 0
-        && availableBytes >= reserveBytes / DiskReserve.COLLECTION_DIVISOR
-        && availableBytes - level0CompactionBytes < resumeRatio * reserveBytes;
+        && availableBytes >= Use.COLLECTION.computeFloorBytes(reserveBytes)
+        && availableBytes - level0CompactionBytes < Use.DELETIONS.computeResumeBytes(reserveBytes);
   }
 
   private static boolean hasManyDeletions(List<LevelMetaData> levels) {

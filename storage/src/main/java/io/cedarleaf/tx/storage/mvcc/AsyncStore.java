@@ -5,9 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.blob.CollectionScheduler;
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.FileCheck;
-import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -254,11 +253,7 @@ final class AsyncStore {
 
   /** Returns false if further deletion markers could keep their own compaction from fitting. */
   boolean hasRoomForDeletions() {
-    LogDirectory directory = base.getBlobOptions().directory();
-    long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
-    return reserveBytes == 0
-        || directory.getAvailableBytes() - base.getNextCompactionBytes()
-            >= reserveBytes / DiskReserve.COLLECTION_DIVISOR;
+    return Use.COLLECTION.hasRoom(base.getBlobOptions().directory(), base.getNextCompactionBytes());
   }
 
   long estimateStoredBytes() {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.api.EntryPositions;
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.key.RecordKey;
 import io.cedarleaf.tx.storage.key.RowKeyEncoder;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
@@ -169,7 +169,8 @@ final class GarbageCollector {
           collectedHorizon = deletes.isEmpty() ? sweep.horizon : collectedHorizon;
           if (collecting) {
             store.openWrites().addWrites(deletes);
-            boolean isDiskFull = DiskReserve.isInUse(store.getBlobs().getBlobOptions().directory());
+            boolean isDiskFull =
+                !Use.NEW_DATA.hasRoom(store.getBlobs().getBlobOptions().directory(), 0);
             environment.schedule(isDiskFull ? FULL_DISK_DELAY_NANOS : STEP_DELAY_NANOS, nextStep);
           } else if (stepWrites.getCapacityBytes() > MAX_RETAINED_STEP_BYTES) {
             stepWrites = new WriteBatch();

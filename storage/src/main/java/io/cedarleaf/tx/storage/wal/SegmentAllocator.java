@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.storage.wal;
 
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import java.io.IOException;
@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * most one file is above the mark, and only that one can lack a durable first frame.
  */
 final class SegmentAllocator {
-  private static final int MIN_RESERVE_COUNT = 2;
 
   private final LogDirectory directory;
   private final SegmentFiles files;
@@ -87,8 +86,7 @@ final class SegmentAllocator {
 
   /** On a nearly full disk, a running compaction may need all but a small margin of the space. */
   private boolean hasSpaceToPrepare() {
-    return directory.getAvailableBytes()
-        >= MIN_RESERVE_COUNT * DiskReserve.computeReserveBytes(directory.getCapacityBytes());
+    return Use.SLACK.measureRoomBytes(directory) >= 0;
   }
 
   private LogFile createFile(long sequence) throws IOException {

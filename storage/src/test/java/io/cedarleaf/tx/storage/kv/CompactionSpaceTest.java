@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.nio.file.Path;
@@ -95,7 +95,7 @@ class CompactionSpaceTest {
     disk.setCapacityBytes(CAPACITY_BYTES);
     long spareBytes = 50_000;
     disk.setForeignBytes(
-        CAPACITY_BYTES - DiskReserve.computeReserveBytes(CAPACITY_BYTES) / 4 - spareBytes);
+        CAPACITY_BYTES - DiskBudget.computeReserveBytes(CAPACITY_BYTES) / 4 - spareBytes);
     try (var fileManager = RocksResources.createFileManager();
         var options =
             new Options()

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.raft.memory.BufferPool;
+import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
@@ -176,6 +177,10 @@ public final class LoopContext implements StorageEnvironment {
   @Override
   public NodeMemoryBudget getMemoryBudget() {
     return environment.getMemoryBudget();
+  }
+
+  public DiskBudget getDiskBudget() {
+    return environment.getDiskBudget();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop.context;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
@@ -73,6 +74,9 @@ public interface LoopEnvironment {
   default NodeMemoryBudget getMemoryBudget() {
     return NodeMemoryBudget.UNLIMITED;
   }
+
+  /** Returns the budget that all loops of the node share. Not called before they all exist. */
+  DiskBudget getDiskBudget();
 
   /** Returns the pool of frames. sendToNode and sendToLoop take ownership of theirs. */
   ByteBufAllocator getFrameAllocator();

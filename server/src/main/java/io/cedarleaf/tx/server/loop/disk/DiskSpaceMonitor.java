@@ -2,7 +2,8 @@ package io.cedarleaf.tx.server.loop.disk;
 
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compares the available space of a loop's file system with its {@link DiskReserve}. */
+/** Compares the available space of a loop's file system with its {@link DiskBudget}. */
 public final class DiskSpaceMonitor {
   private static final Logger logger = LoggerFactory.getLogger(DiskSpaceMonitor.class);
 
@@ -34,6 +35,7 @@ public final class DiskSpaceMonitor {
   private final LogDirectory directory;
   private final WriteAheadLog log;
   private final KeyValueStore store;
+  private final ReplicaMarks marks;
   private DiskSpace space = DiskSpace.DISK_SPACE_AVAILABLE;
   private long reserveBytes;
   private long lastAvailableBytes;
@@ -42,7 +44,13 @@ public final class DiskSpaceMonitor {
   private long lastLogMeasurementBytes = -1;
 
   DiskSpaceMonitor(
-      LoopContext context, LogDirectory directory, WriteAheadLog log, KeyValueStore store) {
+      LoopContext context,
+      LogDirectory directory,
+      WriteAheadLog log,
+      KeyValueStore store,
+      ReplicaMarks marks) {
+    this.marks = marks;
+    catchUpBytes = marks.getCatchUpBytes();
     this.store = store;
     this.context = context;
     this.directory = directory;
@@ -70,6 +78,18 @@ public final class DiskSpaceMonitor {
 
   public long getReserveBytes() {
     return reserveBytes;
+  }
+
+  /** Returns the space above the floor of moves at the last measurement, which may be negative. */
+  long getMoveRoomBytes() {
+    return hasCapacityLimit
+        ? lastAvailableBytes - Use.MOVES.computeFloorBytes(reserveBytes)
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns false for entries that a replica must not store before a move has promoted it. */
+  public boolean acceptsMovedRecord(int sizeBytes) {
+    return sizeBytes <= MAX_EXHAUSTED_RECORD_BYTES || getMoveRoomBytes() >= 0;
   }
 
   /** Returns false for entries and snapshot chunks that could fill the rest of the disk. */
@@ -103,7 +123,7 @@ public final class DiskSpaceMonitor {
       lastLogMeasurementBytes = availableBytes;
       long capacityBytes = directory.getCapacityBytes();
       hasCapacityLimit = capacityBytes > 0;
-      reserveBytes = DiskReserve.computeReserveBytes(capacityBytes);
+      reserveBytes = DiskBudget.computeReserveBytes(capacityBytes);
     }
     if (availableBytes < FREQUENT_RESERVE_COUNT * reserveBytes) {
       availableBytes = directory.getAvailableBytes();
@@ -112,14 +132,18 @@ public final class DiskSpaceMonitor {
     availableBytes -= store.getNextCompactionBytes();
     DiskSpace previous = space;
     lastAvailableBytes = availableBytes;
-    space = classifySpace(availableBytes);
-    if (space.compareTo(previous) < 0) {
-      space = classifySpace(availableBytes - (long) (DiskReserve.HYSTERESIS_RATIO * reserveBytes));
-      space = space.compareTo(previous) < 0 ? space : previous;
+    if (isStopped(Use.DELETIONS, previous == DiskSpace.DISK_SPACE_EXHAUSTED)) {
+      space = DiskSpace.DISK_SPACE_EXHAUSTED;
+    } else if (isStopped(Use.NEW_DATA, previous != DiskSpace.DISK_SPACE_AVAILABLE)) {
+      space = DiskSpace.DISK_SPACE_LOW;
+    } else {
+      space = DiskSpace.DISK_SPACE_AVAILABLE;
     }
     if (space != DiskSpace.DISK_SPACE_EXHAUSTED) {
       catchUpBytes = 0;
     }
+    // mutation disk-full-backlog-restart: delete statement
+    marks.setCatchUpBytes(catchUpBytes);
     if (space != previous && context.getIdentity().loopIndex() == 0) {
       logger.warn(
           "The disk is now {}: {} MiB remain beside the next compaction, and the reserve is {} MiB",
@@ -150,12 +174,11 @@ public final class DiskSpaceMonitor {
         : new DiskShortage(worstId, worst == DiskSpace.DISK_SPACE_EXHAUSTED);
   }
 
-  private DiskSpace classifySpace(long availableBytes) {
-    if (reserveBytes == 0 || availableBytes >= reserveBytes) {
-      return DiskSpace.DISK_SPACE_AVAILABLE;
-    }
-    return availableBytes >= reserveBytes / DiskReserve.EXHAUSTED_DIVISOR
-        ? DiskSpace.DISK_SPACE_LOW
-        : DiskSpace.DISK_SPACE_EXHAUSTED;
+  private boolean isStopped(Use use, boolean wasStopped) {
+    return reserveBytes > 0
+        && lastAvailableBytes
+            < (wasStopped
+                ? use.computeResumeBytes(reserveBytes)
+                : use.computeFloorBytes(reserveBytes));
   }
 }

@@ -3,7 +3,8 @@ package io.cedarleaf.tx.server.loop.disk;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.cedarleaf.tx.server.loop.context.LoopContext;
-import io.cedarleaf.tx.storage.file.DiskReserve;
+import io.cedarleaf.tx.storage.file.DiskBudget;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
@@ -26,9 +27,6 @@ public final class ExportFiles {
 
   /** Stays within the 30 days of docs/deletion.md. */
   private static final Duration LIFETIME = Duration.ofDays(14);
-
-  /** An export leaves this many disk reserves available. */
-  private static final int MIN_RESERVE_COUNT = 2;
 
   private static final Pattern NAME_PATTERN =
       Pattern.compile("(discarded-\\d+-(\\d{1,18})\\.jsonl)(\\.partial)?");
@@ -112,8 +110,7 @@ public final class ExportFiles {
       runTask(
           () -> {
             byte[] bytes = encoder.get();
-            long minBytes =
-                MIN_RESERVE_COUNT * DiskReserve.computeReserveBytes(directory.getCapacityBytes());
+            long minBytes = Use.SLACK.computeFloorBytes(DiskBudget.computeReserveBytes(directory));
             // mutation recovery-export-reserve: replace condition with `false`
             if (directory.getAvailableBytes() - bytes.length < minBytes) {
               throw new IOException("less than " + minBytes + " bytes would remain on the disk");

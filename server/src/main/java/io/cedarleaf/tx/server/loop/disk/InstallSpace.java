@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.server.loop.disk;
 
-import io.cedarleaf.tx.storage.file.LogDirectory;
+import io.cedarleaf.tx.server.loop.context.LoopContext;
+import io.cedarleaf.tx.storage.file.DiskBudget;
+import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.mvcc.LoopStore;
 import java.util.HashMap;
@@ -11,9 +13,8 @@ import java.util.Map;
  * blob files, so one that does not fit waits until those are rewritten.
  */
 public final class InstallSpace {
-  /** Installs leave this fraction of the file system available. */
-  private static final int RESERVE_DIVISOR = 20;
-
+  private final LoopContext context;
+  private final DiskSpaceMonitor monitor;
   private final LoopStore store;
   private final KeyValueStore keyValueStore;
 
@@ -22,11 +23,18 @@ public final class InstallSpace {
 
   private boolean reclaiming;
   private long erasureCount;
+  private boolean flushing;
+
+  /** The chunks of moves that the measured space may not include yet. */
+  private long unflushedBytes;
 
   /** The erasureCount at the start of the last reclamation that freed nothing. */
   private long exhaustedErasureCount;
 
-  InstallSpace(LoopStore store, KeyValueStore keyValueStore) {
+  InstallSpace(
+      LoopContext context, DiskSpaceMonitor monitor, LoopStore store, KeyValueStore keyValueStore) {
+    this.context = context;
+    this.monitor = monitor;
     this.store = store;
     this.keyValueStore = keyValueStore;
   }
@@ -38,13 +46,13 @@ public final class InstallSpace {
 
   /** Returns whether the install of group may start. If not, frees space; call it again later. */
   public boolean tryReserveSpace(int group, long sizeBytes) {
-    LogDirectory directory = keyValueStore.getBlobOptions().directory();
-    long usableBytes =
-        directory.getAvailableBytes()
-            - directory.getCapacityBytes() / RESERVE_DIVISOR
-            - reservedBytesByGroup.values().stream().mapToLong(Long::longValue).sum();
-    // mutation repair-install-space: replace `sizeBytes <= usableBytes` with `true`
-    if (sizeBytes == 0 || (!reclaiming && (sizeBytes <= usableBytes || isWaitUseless()))) {
+    DiskBudget budget = context.getDiskBudget();
+    // mutation repair-install-space: replace statement with `long roomBytes = Long.MAX_VALUE;`
+    long roomBytes = Use.REPAIRS.measureRoomBytes(keyValueStore.getBlobOptions().directory());
+    if (sizeBytes == 0
+        || (!reclaiming
+            && (budget.tryReserve(sizeBytes, roomBytes)
+                || (isWaitUseless() && budget.tryReserveAlone(sizeBytes))))) {
       reservedBytesByGroup.put(group, sizeBytes);
       return true;
     }
@@ -55,14 +63,36 @@ public final class InstallSpace {
   }
 
   public void releaseSpace(int group) {
-    reservedBytesByGroup.remove(group);
+    Long sizeBytes = reservedBytesByGroup.remove(group);
+    if (sizeBytes != null) {
+      context.getDiskBudget().release(sizeBytes);
+    }
+  }
+
+  /**
+   * Returns whether a replica that a move adds may install a chunk of sizeBytes. The move's size is
+   * only an estimate, and its withdrawal may take longer than the disk to fill.
+   */
+  public boolean tryAcceptMovedChunk(int sizeBytes) {
+    if (monitor.getMoveRoomBytes() >= unflushedBytes * context.getIdentity().loopCount()) {
+      unflushedBytes += sizeBytes;
+      return true;
+    }
+    if (unflushedBytes > 0 && !flushing) {
+      flushing = true;
+      long flushedBytes = unflushedBytes;
+      store.flush(
+          () -> {
+            flushing = false;
+            unflushedBytes -= flushedBytes;
+          });
+    }
+    return false;
   }
 
   /** A snapshot's size is that before compression, so it may fit even then. */
   private boolean isWaitUseless() {
-    return exhaustedErasureCount == erasureCount
-        && !hasReservedBytes()
-        && keyValueStore.getMissingGroups().isEmpty();
+    return exhaustedErasureCount == erasureCount && keyValueStore.getMissingGroups().isEmpty();
   }
 
   private boolean hasReservedBytes() {

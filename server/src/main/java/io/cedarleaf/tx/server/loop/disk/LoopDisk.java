@@ -87,8 +87,8 @@ public final class LoopDisk implements AutoCloseable {
     store = new LoopStore(keyValueStore, context);
     store.attachLog(log);
     store.setStoreCount(context.getIdentity().loopCount());
-    spaceMonitor = new DiskSpaceMonitor(context, directory, log, keyValueStore);
-    installSpace = new InstallSpace(store, keyValueStore);
+    spaceMonitor = new DiskSpaceMonitor(context, directory, log, keyValueStore, marks);
+    installSpace = new InstallSpace(context, spaceMonitor, store, keyValueStore);
     storeAvailableNanos = context.getNowNanos();
     storeProgressNanos = storeAvailableNanos;
   }

@@ -1,5 +1,9 @@
 package io.cedarleaf.tx.server.loop.disk;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -71,6 +75,11 @@ public final class ReplicaMarks {
 
   private final boolean startedWithUnconfirmedMap;
 
+  /** With the value of catchUpBytes, the name of this loop's mark of its allowance. */
+  private final String catchUpPrefix;
+
+  private long catchUpBytes;
+
   /** The loops of a node share directory. Blocks while it is listed. */
   ReplicaMarks(LoopContext context, LogDirectory directory, LogDirectory logDirectory)
       throws IOException {
@@ -82,6 +91,11 @@ public final class ReplicaMarks {
     backgroundTasks = new BackgroundTasks(context);
     writer = new WorkerGroup(backgroundTasks, 1);
     fileNames = new HashSet<>(directory.listFiles());
+    catchUpPrefix = "loop-%d.catch-up-".formatted(context.getIdentity().loopIndex());
+    for (String name : Sets.filter(fileNames, each -> each.startsWith(catchUpPrefix))) {
+      Long markedBytes = Longs.tryParse(name.substring(catchUpPrefix.length()));
+      catchUpBytes = Math.max(catchUpBytes, requireNonNullElse(markedBytes, 0L));
+    }
     // mutation membership-unconfirmed-map: replace `fileNames.contains(UNCONFIRMED_MAP_FILE)` with
     // `false`
     // mutation repair-lost-mark-read: insert `fileNames.removeIf(name -> name.endsWith(".lost"));`
@@ -202,6 +216,25 @@ public final class ReplicaMarks {
     return Sharding.getPlacement(newMap, group).getMove().getAddedNodeIdsList().contains(nodeId)
         && !Sharding.getReplicaNodes(oldMap, group).contains(nodeId)
         && (!startedWithUnconfirmedMap || context.isCurrentSinceStart(oldMap));
+  }
+
+  /** Returns the entries that this loop has stored on an exhausted disk, in any of its starts. */
+  long getCatchUpBytes() {
+    return catchUpBytes;
+  }
+
+  void setCatchUpBytes(long sizeBytes) {
+    if (sizeBytes == catchUpBytes) {
+      return;
+    }
+    catchUpBytes = sizeBytes;
+    List<String> oldNames =
+        fileNames.stream().filter(name -> name.startsWith(catchUpPrefix)).sorted().toList();
+    if (sizeBytes > 0) {
+      fileNames.add(catchUpPrefix + sizeBytes);
+      createFiles(List.of(catchUpPrefix + sizeBytes), () -> {});
+    }
+    oldNames.forEach(this::removeFile);
   }
 
   public boolean hasMark(int group, Kind kind) {

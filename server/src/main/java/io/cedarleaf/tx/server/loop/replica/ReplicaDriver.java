@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop.replica;
 import static com.google.common.base.Verify.verifyNotNull;
 
 import com.google.common.collect.Iterables;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.LogEntry;
@@ -224,6 +225,17 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     return raft.getMembership().getLearnerIdsList().contains(nodeId);
   }
 
+  /** Returns whether a move adds this replica to a shard, and has not promoted it yet. */
+  public boolean isMoveTarget() {
+    int nodeId = context.getNodeId();
+    return context.getShardMap().isShard(group)
+        && Sharding.getPlacement(context.getMap(), group)
+            .getMove()
+            .getAddedNodeIdsList()
+            .contains(nodeId)
+        && !getVoterIds().contains(nodeId);
+  }
+
   public boolean isRecovering() {
     return raft.isRecovering();
   }
@@ -294,6 +306,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
 
   /** Like {@link #acceptsRecord}, with {@code DiskSpaceMonitor.tryAcceptRaftRecord}. */
   boolean tryAcceptRaftRecord(int sizeBytes) {
+    if (!disk.getSpaceMonitor().acceptsMovedRecord(sizeBytes) && isMoveTarget()) {
+      return false;
+    }
     // mutation disk-full-small-backlog: replace statement with `return acceptsRecord(sizeBytes);`
     return fitsInMemory(sizeBytes) && disk.getSpaceMonitor().tryAcceptRaftRecord(sizeBytes);
   }

@@ -218,10 +218,12 @@ public final class SnapshotReceiver implements LoopComponent {
           hasSpace
               || (erased && disk.getInstallSpace().tryReserveSpace(replica.getGroup(), sizeBytes));
       while (hasSpace && !finishing && !disk.isStoreBacklogFull()) {
-        ByteString chunk = chunksBySequence.remove(nextSequence);
-        if (chunk == null) {
+        ByteString chunk = chunksBySequence.get(nextSequence);
+        if (chunk == null || !hasRoom(chunk)) {
           break;
-        } else if (chunk.isEmpty()) {
+        }
+        chunksBySequence.remove(nextSequence);
+        if (chunk.isEmpty()) {
           finishing = true;
           replica.getStore().finishInstall(metadata, this::finishInstall);
         } else if (replica.getStore().installChunk(chunk)) {
@@ -230,6 +232,11 @@ public final class SnapshotReceiver implements LoopComponent {
         }
       }
       return nextSequence > firstSequence;
+    }
+
+    private boolean hasRoom(ByteString chunk) {
+      // mutation disk-move-floor: replace `!replica.isMoveTarget()` with `true`
+      return !replica.isMoveTarget() || disk.getInstallSpace().tryAcceptMovedChunk(chunk.size());
     }
 
     private void finishInstall() {

@@ -55,7 +55,7 @@ public final class RowFormat {
       for (boolean isFirst : List.of(true, false)) {
         try {
           Cursor cursor = view.getCursor(table);
-          byte[] key = isFirst ? cursor.seek(new byte[0]) : cursor.seekBefore(endKey);
+          byte[] key = isFirst ? cursor.seek(Ints.toByteArray(0)) : cursor.seekBefore(endKey);
           if (key != null) {
             byte[] value = cursor.getValue();
             // mutation storage-inferred-new-row-format: replace condition with `false`

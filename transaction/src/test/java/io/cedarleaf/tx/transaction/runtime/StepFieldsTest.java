@@ -74,7 +74,10 @@ final class StepFieldsTest {
     var allPaths = new HashSet<String>();
     listVariants(Step.getDefaultInstance()).forEach(step -> addFieldPaths("", step, allPaths));
 
-    assertThat(usedPaths).containsAll(allPaths);
+    // The Java client removes this field before it sends a step, and nodes refuse it.
+    allPaths.remove(".expected_version.cluster_id");
+
+    assertThat(usedPaths).containsAll(allPaths).doesNotContain(".expected_version.cluster_id");
   }
 
   private static void addFieldPaths(String parentPath, Message message, Set<String> paths) {

@@ -58,7 +58,12 @@ class InconsistentStatusTest {
 
     assertThat(ClusterStatus.create(map.build(), statuses).problems())
         .anySatisfy(
-            problem -> assertThat(problem).contains("run it on nodes [1] too", "wipe those nodes"));
+            problem ->
+                assertThat(problem)
+                    .contains(
+                        "nodes [1] have lost data or are damaged",
+                        "restore a backup",
+                        "cedartx cluster recover --accept-data-loss"));
   }
 
   @Test

@@ -1,9 +1,8 @@
 // Bursts of requests over TLS, against a model of fetch and a node in virtual time.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { setImmediate as flushTasks } from "node:timers/promises";
 import { CedartxClient } from "../clients/typescript/src/index.js";
-import { expectFailure } from "./known-bug.js";
+import { enableVirtualTime } from "./virtual-time.js";
 
 const HANDSHAKE_MILLIS = 5;
 const READ_MILLIS = 5;
@@ -37,24 +36,18 @@ function createFetch() {
 
 /** Starts count reads at once, and returns the virtual time at which each succeeded. */
 async function runBurst(context: TestContext, fetchModel: typeof fetch, count: number) {
-  let nowMillis = 1;
-  context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
-  const { now } = performance as { now: () => number };
-  performance.now = () => nowMillis;
-  context.after(() => (performance.now = now));
+  const advanceTime = enableVirtualTime(context);
   const client = new CedartxClient({ endpoints: ["https://127.0.0.1:1"], fetch: fetchModel });
   const advanceUntil = async (isDone: () => boolean) => {
-    while (!isDone() && nowMillis < 20_000) {
-      nowMillis++;
-      context.mock.timers.tick(1);
-      await flushTasks();
+    while (!isDone() && performance.now() < 20_000) {
+      await advanceTime();
     }
   };
-  await advanceUntil(() => nowMillis > 100);
+  await advanceUntil(() => performance.now() > 100);
   const endMillis = new Map<number, number>();
   for (let index = 0; index < count; index++) {
     client.read([{ partition: `note/${index}` }]).then(
-      () => endMillis.set(index, nowMillis),
+      () => endMillis.set(index, performance.now()),
       () => undefined,
     );
   }
@@ -66,9 +59,7 @@ test("the handshakes of 600 concurrent requests abort none of them", async (cont
   const { fetchModel, counts } = createFetch();
   const endMillis = await runBurst(context, fetchModel, 600);
   assert.ok(counts.reads >= 600);
-  expectFailure(context, "H60", /abortedReads=/, () => {
-    assert.equal(counts.abortedReads, 0, `abortedReads=${counts.abortedReads}`);
-    assert.equal(counts.reads, 600);
-    assert.equal(endMillis.size, 600);
-  });
+  assert.equal(counts.abortedReads, 0, `abortedReads=${counts.abortedReads}`);
+  assert.equal(counts.reads, 600);
+  assert.equal(endMillis.size, 600);
 });

@@ -14,6 +14,7 @@ import {
   createClient,
   createKey,
   fetchText,
+  getAddress,
   restartNodes,
   signalNode,
   waitUntil,
@@ -250,7 +251,6 @@ for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
 }
 
 test("a node that reports being slow gets no requests until it has recovered", async () => {
-  const key = createKey();
   let slowOrigin: string | undefined;
   let hasRecovered = false;
   let slowSendCount = 0;
@@ -268,7 +268,7 @@ test("a node that reports being slow gets no requests until it has recovered", a
   });
   const sendReads = async () => {
     slowSendCount = 0;
-    for (let count = 0; count < 12; count++) await observedClient.read([key]);
+    for (let count = 0; count < 12; count++) await observedClient.read([createKey()]);
     return slowSendCount;
   };
   await sendReads();
@@ -276,4 +276,48 @@ test("a node that reports being slow gets no requests until it has recovered", a
 
   hasRecovered = true;
   await waitUntil("the node gets requests", async () => (await sendReads()) > 0);
+});
+
+test("requests go to their shards' leaders, which the client's one endpoint names", async () => {
+  let forwardedCount = 0;
+  const origins = new Set<string>();
+  const routingClient = createClient({
+    endpoints: [getAddress(0)],
+    fetch: async (url, request) => {
+      const response = await fetch(url, request);
+      if (response.headers.has("cedartx-leader")) forwardedCount++;
+      if (response.url.includes("/v1/")) origins.add(new URL(response.url).origin);
+      return response;
+    },
+  });
+  await waitUntil("no request is forwarded", async () => {
+    forwardedCount = 0;
+    for (let count = 0; count < 10; count++) {
+      const key = createKey();
+      await routingClient.commit(generateId(), createSteps(key));
+      await routingClient.inspect(`not a UUID: ${key.partition}`);
+      await routingClient.read([key]);
+      await routingClient.scan(key.partition);
+    }
+    return forwardedCount === 0 && origins.size > 1;
+  });
+});
+
+test("a node reports that it is isolated while both of its peers are paused", async (context) => {
+  const isIsolated = async () => {
+    const response = await fetch(`https://${getAddress(0)}/livez`);
+    await response.text();
+    return response.headers.has("cedartx-isolated");
+  };
+  const signalPeers = (signal: NodeJS.Signals) => {
+    for (const nodeId of [1, 2]) signalNode(nodeId, signal);
+  };
+  context.after(() => {
+    signalPeers("SIGCONT");
+  });
+  signalPeers("SIGSTOP");
+  await fetchText(0, "/v1/cluster"); // A node without requests does not ask the oracle.
+  await waitUntil("the node is isolated", isIsolated);
+  signalPeers("SIGCONT");
+  await waitUntil("the node reaches the oracle", async () => !(await isIsolated()));
 });

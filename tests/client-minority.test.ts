@@ -1,41 +1,39 @@
 // A node that leads a shard and cannot reach the oracle, against a model of fetch in virtual time.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { setImmediate as flushTasks } from "node:timers/promises";
 import { CedartxClient, generateId } from "../clients/typescript/src/index.js";
-import { expectFailure } from "./known-bug.js";
+import { enableVirtualTime } from "./virtual-time.js";
 
 /** Returns the number of commits that the minority node receives between 3 s and 6 s. */
 async function countMinorityCommits(context: TestContext, sendsInspections: boolean) {
-  let nowMillis = 1;
-  context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
-  const { now } = performance as { now: () => number };
-  performance.now = () => nowMillis;
-  context.after(() => (performance.now = now));
+  const advanceTime = enableVirtualTime(context);
   const counts = { minority: 0, majority: 0 };
   const fetchModel: typeof fetch = async (url, request) => {
     const { port, pathname } = new URL(url as string);
-    const isMinority = port === "1" && nowMillis < 6000;
-    if (pathname.endsWith("/commit") && nowMillis >= 3000)
+    const isMinority = port === "1" && performance.now() < 6000;
+    if (pathname.endsWith("/commit") && performance.now() >= 3000)
       counts[isMinority ? "minority" : "majority"]++;
     if (isMinority && /\/(commit|read)$/.test(pathname))
       await new Promise((_, reject) => request?.signal?.addEventListener("abort", reject));
     return Response.json(
       { status: "COMMITTED", commit_timestamp: "1" },
-      { headers: { "cedartx-cluster-id": "test" } },
+      {
+        headers: {
+          "cedartx-cluster-id": "test",
+          ...(isMinority && performance.now() >= 400 && { "cedartx-isolated": "true" }),
+        },
+      },
     );
   };
   const endpoints = [1, 2, 3].map((port) => `http://127.0.0.1:${port}`);
   const client = new CedartxClient({ endpoints, fetch: fetchModel });
   const steps = [{ op: "add", partition: "counter", delta: 1 } as const];
-  while (nowMillis < 6000) {
-    if (nowMillis % 50 === 0) {
+  while (performance.now() < 6000) {
+    if (performance.now() % 50 === 0) {
       void client.commit(generateId(), steps);
       if (sendsInspections) void client.inspect(generateId());
     }
-    nowMillis++;
-    context.mock.timers.tick(1);
-    await flushTasks();
+    await advanceTime();
   }
   assert.ok(counts.majority >= 30, `majority=${counts.majority}`);
   return counts.minority;
@@ -46,8 +44,5 @@ test("commits avoid a minority node", async (context) => {
 });
 
 test("commits avoid a minority node that answers the application's inspections", async (context) => {
-  const commitCount = await countMinorityCommits(context, true);
-  expectFailure(context, "H92", /^commitCount=/, () => {
-    assert.equal(commitCount, 0, `commitCount=${commitCount}`);
-  });
+  assert.equal(await countMinorityCommits(context, true), 0);
 });

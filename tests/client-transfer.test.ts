@@ -12,9 +12,14 @@ const KEYS = [{ partition: "note/7" }];
 const READ_RESULT = { snapshot: "1", records: [] };
 
 /** Returns the endpoints of a node that passes each request but a probe to listener. */
-async function startNode(context: TestContext, listener: RequestListener): Promise<string[]> {
+async function startNode(
+  context: TestContext,
+  listener: RequestListener,
+  isIsolated = () => false,
+): Promise<string[]> {
   const server = createServer((request, response) => {
     response.setHeader("cedartx-cluster-id", "test");
+    if (isIsolated()) response.setHeader("cedartx-isolated", "true");
     if (request.url === "/livez") response.end();
     else listener(request, response);
   });
@@ -71,15 +76,19 @@ test("a commit of 8 MiB that takes 5 s to arrive is sent once", async (context) 
 });
 
 test("a node that answers only probes gets no requests until it serves again", async (context) => {
-  let [partitioned, readCount] = [true, 0];
+  let [partitioned, hasWaitingRead, readCount] = [true, false, 0];
   const answerRead: RequestListener = (_, response) => response.end(JSON.stringify(READ_RESULT));
   const endpoints = [
     ...(await startNode(context, answerRead)),
-    ...(await startNode(context, (request, response) => {
-      const isStallQuery = request.url === "/v1/read?timeout_millis=5000";
-      if (request.method === "POST" && !isStallQuery) readCount++;
-      if (!partitioned) answerRead(request, response);
-    })),
+    ...(await startNode(
+      context,
+      (request, response) => {
+        readCount++;
+        hasWaitingRead = partitioned;
+        if (!partitioned) answerRead(request, response);
+      },
+      () => partitioned && hasWaitingRead,
+    )),
   ];
   const client = new CedartxClient({ endpoints, timeoutMillis: 60_000 });
   const reads: Promise<unknown>[] = [];
@@ -134,13 +143,17 @@ test("a probe that needs three round trips of 400 ms aborts no request", async (
 test("a large commit leaves a node that answers only probes, without other traffic", async (context) => {
   const receivers: number[] = [];
   const startReceiver = (index: number) =>
-    startNode(context, (request, response) => {
-      if (request.method === "POST") receivers.push(index);
-      request.resume().on("end", () => {
-        if (index !== receivers[0])
-          response.end('{"status": "COMMITTED", "commit_timestamp": "1"}');
-      });
-    });
+    startNode(
+      context,
+      (request, response) => {
+        if (request.method === "POST") receivers.push(index);
+        request.resume().on("end", () => {
+          if (index !== receivers[0])
+            response.end('{"status": "COMMITTED", "commit_timestamp": "1"}');
+        });
+      },
+      () => index === receivers[0],
+    );
   const endpoints = [...(await startReceiver(0)), ...(await startReceiver(1))];
   const commit = new CedartxClient({ endpoints, timeoutMillis: 120_000 }).commit(generateId(), [
     { op: "append", partition: "note/7", value: "x".repeat(1 << 20) },

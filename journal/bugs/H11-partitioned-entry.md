@@ -7,3 +7,4 @@
 - **Tests.** `DispatcherTest.bypassesAnEntryNodeUntilItReachesALeaderAgain` and `bypassesAConfiguredEndpointThatServesNothing`.
 - **Cost.** Calls go directly to their leaders meanwhile, in more packets.
 - **On real processes.** The original case, at 800 saves a second, gave no result: the machine was so busy that under 10% committed before any cut. At 200 a second, in one run each, the worst zone's share was 0% with 0.4.0 and 91% with the fix.
+- **Since 0.8.0.** The [health reports](../client-health.md) replace this mechanism.

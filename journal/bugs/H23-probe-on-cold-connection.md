@@ -6,3 +6,4 @@
 - **Fix.** It gets 600 ms plus three times the endpoint's shortest exchange.
 - **Tests.** "a probe that needs three round trips" in `tests/client-transfer.test.ts`.
 - **Cost.** A distant node's failure is detected that much later.
+- **Since 0.8.0.** The [health reports](../client-health.md) replace this mechanism.

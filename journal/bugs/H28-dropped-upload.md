@@ -7,3 +7,4 @@
 - **Rejected.** Only limiting both waits would abort the slow uploads of H4 again. A second copy beside the first would halve their bandwidth.
 - **Tests.** `DispatcherTest#resendsALargeRequestWhoseUploadDoesNotAdvance`, `RequestStreamTest#reportsASlowlyArrivingMessageOnlyIfTheCallAsks`, and `tests/client-upload.test.ts` against a real node. `DispatcherTest#waitsForALargeRequestWhileItsUploadAdvances` replaces a test that asserted the bug.
 - **Cost.** Three optional headers. Without the reports, as from a node of 0.5.0 or behind a proxy that buffers whole bodies, a slow upload is resent when those limits end.
+- **Since 0.8.0.** The [health reports](../client-health.md) replace the stall queries and the separate probes. `TransferTest` has the Java tests of large messages.

@@ -18,4 +18,6 @@ without a majority, 59 to 80 of 160 commits to healthy shards ended as unknown, 
 
 **Rejected.** A longer probe timeout for many outstanding requests would delay the failover from a silent node. A step of 32 still let probes abort sends: one such burst ended with 564 unknown outcomes.
 
-**Still open.** The expected failure is in `tests/client-burst.test.ts`, in virtual time. Not tried: keeping a node's sends while any of its responses still arrive after a probe has timed out.
+**What remained.**
+
+**Closed** with the [health reports](../client-health.md). Sends leave a silent node only once another node answers, and a probe's timeout follows the last round trip. `tests/client-burst.test.ts` aborts none of its 600 reads.

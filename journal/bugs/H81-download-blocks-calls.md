@@ -8,4 +8,5 @@
 - **Failed attempt.** At first, new reads went to another node too. A tester of the fix, a model, sent three reads of 8 MiB, 1 s apart, over a shared downlink of 10 Mbit/s. The downloads ran concurrently, so all three timed out, where the first had succeeded before, and they blocked every connection for commits. Calls whose response may be large no longer bypass a download: `DispatcherTest#keepsReadsOnTheConnectionOfALongDownload`, with the patch `client-download-reads`. In two reruns, the first read succeeded and no commit failed. With two reads and no concurrent commits, the first read succeeded for only 3 of 8 clients, both with this fix and before H81; the cause of that is not known.
 - **Test.** `DispatcherTest#servesOtherCallsThroughAnotherNodeDuringALongDownload` and `#resendsACommitThatWasSentBeforeTheDownloadOfAReadBegan`; the patches are `client-download-bypass` and `client-download-earlier-commit`.
 - **Cost.** One more hop during a download.
-- **Still open.** A call waits for the download if it is a read, scan or inspection, if it has 4 KiB or more and was sent before those 500 ms ended, if the resend budget is exhausted, or if the client reaches no other node. `DispatcherTest#servesACommitDuringALongDownloadFromTheOnlyReachableNode` and `#servesASmallReadDuringALongDownload` are the expected failures. The client cannot know the size of a response in advance, so a fix needs a second stream for each node.
+- **What remained.** A call waits for the download if it is a read, scan or inspection, if it has 4 KiB or more and was sent before those 500 ms ended, if the resend budget is exhausted, or if the client reaches no other node. `DispatcherTest#servesACommitDuringALongDownloadFromTheOnlyReachableNode` and `#servesASmallReadDuringALongDownload` are the expected failures. The client cannot know the size of a response in advance, so a fix needs a second stream for each node.
+- **Closed** with [separate connections](../client-health.md#large-transfers) for uploads and downloads, which replace `bypassDownload`. `TransferTest` replaces the tests above.

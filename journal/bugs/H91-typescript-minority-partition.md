@@ -8,3 +8,4 @@
 - **Rerun.** In one run with a timeout of 2 s, 22 of 318 commits ended as unknown in the first 20 s of the partition, and 0 of 936 afterwards. With the default timeout, none did.
 - **Cost.** The queries count as reads in the metrics.
 - **Not covered.** [H92](H92-typescript-minority-node-serves-other-requests.md).
+- **Since 0.8.0.** The [health reports](../client-health.md) replace this mechanism.

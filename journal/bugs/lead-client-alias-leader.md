@@ -6,3 +6,5 @@
 - **Fix.** Only a call for a member goes through the client's row. An alias gets it directly.
 - **Test.** `DispatcherTest#sendsDirectlyToAnAliasThatHasAnsweredAsTheLeader`.
 - **Cost.** None.
+
+Since the [health reports](../client-health.md) replaced the leader queries, only a member can become a presumed leader, so the check and its test are gone.

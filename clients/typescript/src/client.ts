@@ -2,7 +2,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { drawDelayMillis } from "./backoff.js";
 import { ClusterBinding } from "./cluster-binding.js";
 import { Dispatcher } from "./dispatcher.js";
-import { Endpoint, PROBE_TIMEOUT_MILLIS } from "./endpoint.js";
+import { MIN_PROBE_TIMEOUT_MILLIS } from "./endpoint-health.js";
+import { Endpoint } from "./endpoint.js";
 import {
   CedartxError,
   checkPositiveInteger,
@@ -13,11 +14,12 @@ import {
 import { FeedClient } from "./feeds.js";
 import { HotSlots } from "./hot-slots.js";
 import { fetchOverHttp1 } from "./http1-fetch.js";
-import { generateId } from "./ids.js";
+import { generateId, getHomeSlot, getSlot } from "./ids.js";
 import { copyPosition } from "./entry-position.js";
 import { normalizeOptions } from "./options.js";
 import { resolveCursor } from "./paged-read.js";
 import { ResumePoint } from "./resume-point.js";
+import { Router } from "./router.js";
 import { Transaction } from "./transaction.js";
 import type {
   ChangePage,
@@ -92,11 +94,14 @@ export class CedartxClient {
     const binding = new ClusterBinding(
       origins,
       clusterId,
-      Math.min(PROBE_TIMEOUT_MILLIS, timeoutMillis / 3),
+      Math.min(MIN_PROBE_TIMEOUT_MILLIS, timeoutMillis / 3),
     );
     this.#binding = binding;
     this.#dispatcher = new Dispatcher(
-      origins.map((origin) => new Endpoint(origin, options.fetch ?? fetchOverHttp1, binding)),
+      new Router(
+        origins,
+        (origin) => new Endpoint(origin, options.fetch ?? fetchOverHttp1, binding),
+      ),
       binding,
       {
         timeoutMillis,
@@ -237,6 +242,7 @@ export class CedartxClient {
     const reply = await this.#dispatcher.executeRequest<{ digests: string[] } | FinalOutcome>({
       method: "POST",
       path: `${formatPath(id)}/stage`,
+      slot: getHomeSlot(id),
       query: { lifetime_seconds: String(lifetimeSeconds), index_inferred: String(indexInferred) },
       body: { first_index: firstIndex, steps, boundary_indexes: boundaryIndexes },
       decidedId: id,
@@ -261,6 +267,7 @@ export class CedartxClient {
     return this.#dispatcher.executeRequest({
       method: "GET",
       path: formatPath(id),
+      slot: getHomeSlot(id),
       query: { include_steps: String(includeSteps) },
     });
   }
@@ -278,6 +285,7 @@ export class CedartxClient {
     return this.#dispatcher.executeRequest({
       method: "POST",
       path: "/v1/read",
+      slot: findSlot(keys[0]?.partition),
       body,
       waitMillis: body.wait_millis,
     });
@@ -296,6 +304,7 @@ export class CedartxClient {
       const page: ReadResult = await this.#dispatcher.executeRequest({
         method: "POST",
         path: "/v1/scan",
+        slot: findSlot(partition),
         body,
         waitMillis: body.cursor ? 0 : body.wait_millis,
       });
@@ -308,10 +317,16 @@ export class CedartxClient {
     return this.#dispatcher.executeRequest({
       method: "POST",
       path: `${formatPath(id)}/${action}`,
+      slot: getHomeSlot(id),
       body,
       decidedId: id,
     });
   }
+}
+
+/** Returns undefined for a partition that is no string, which the node refuses. */
+function findSlot(partition: unknown): number | undefined {
+  return typeof partition === "string" ? getSlot(partition) : undefined;
 }
 
 /** A key can be absent again after a conflict, whereas no version returns. */

@@ -2,9 +2,10 @@ import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { drawDelayMillis } from "./backoff.js";
 import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
-import { type Endpoint, type HttpReply, UPLOAD_ID_HEADER } from "./endpoint.js";
+import { type Endpoint, type HttpReply, type Send, UPLOAD_ID_HEADER } from "./endpoint.js";
 import { convertToUnknownOutcome, RefusalError, UnknownOutcomeError } from "./errors.js";
 import { formatBody } from "./request-body.js";
+import type { Router } from "./router.js";
 
 const INITIAL_BACKOFF_MILLIS = 25;
 const AVAILABILITY_POLL_MILLIS = 10;
@@ -21,9 +22,6 @@ const MIN_LARGE_BODY_BYTES = 4 << 10;
 const MAX_QUEUE_MILLIS = 3000;
 const MAX_REPORTED_FAILURE_COUNT = 3;
 const MAX_QUOTED_LENGTH = 200;
-const STALL_CHECK_INTERVAL_MILLIS = 200;
-const STALL_QUERY_INTERVAL_MILLIS = 500;
-const STALL_QUERY_TIMEOUT_MILLIS = 5000;
 const MAP_QUERY_INTERVAL_MILLIS = 500;
 const WRONG_CLUSTER_STATUS = 412;
 const ACCESS_DENIED_STATUSES = [401, 403];
@@ -34,6 +32,8 @@ export interface Request {
   path: string;
   query?: Record<string, string>;
   body?: object;
+  /** The slot of the shard whose leader should get the request. */
+  slot?: number;
   /** The transaction whose outcome or staged steps this request may decide. */
   decidedId?: string;
   /** A staging has no UNKNOWN outcome, so a node reports one in doubt as UNAVAILABLE. */
@@ -53,17 +53,16 @@ type SendResult = { answer: object } | { refusal: RefusalError; inDoubt: boolean
 
 /** Sends requests, and resends them until they have an answer or reach their deadline. */
 export class Dispatcher {
-  readonly #endpoints: readonly Endpoint[];
+  readonly #router: Router;
   readonly #binding: ClusterBinding;
   readonly #options: DispatcherOptions;
-  #nextEndpointIndex = 0;
   #outstandingCount = 0;
   #resendBudget = MAX_RESEND_BUDGET;
   /** The size of the large bodies of all unanswered sends, which share the link. */
   #uploadBytes = 0;
 
-  constructor(endpoints: readonly Endpoint[], binding: ClusterBinding, options: DispatcherOptions) {
-    this.#endpoints = endpoints;
+  constructor(router: Router, binding: ClusterBinding, options: DispatcherOptions) {
+    this.#router = router;
     this.#binding = binding;
     this.#options = options;
   }
@@ -108,7 +107,7 @@ export class Dispatcher {
     for (let retryCount = 0; ; retryCount++) {
       let result: SendResult;
       try {
-        endpoint = await this.#waitForEndpoint(endpoint, deadlineMillis - marginMillis);
+        endpoint = await this.#waitForEndpoint(request, endpoint, deadlineMillis - marginMillis);
         result = endpoint
           ? await this.#sendOnce(endpoint, request, body, deadlineMillis, marginMillis)
           : { refusal: this.#createUnavailableError(), inDoubt: false };
@@ -128,13 +127,13 @@ export class Dispatcher {
           inDoubtId !== undefined ||
           (overloadCount++ < MAX_OVERLOAD_RETRY_COUNT && this.#acquireResend());
       } else if (refusal.code === "WRONG_CLUSTER") {
-        retryable = this.#endpoints.some((other) => !other.clusterError);
+        retryable = this.#router.listEndpoints().some((other) => !other.clusterError);
       } else if (refusal.code === "UNAUTHENTICATED" && endpoint) {
         // A new token reaches the nodes one at a time.
         denyingEndpoints.add(endpoint);
-        retryable = this.#endpoints.some(
-          (other) => other.available && !denyingEndpoints.has(other),
-        );
+        retryable = this.#router
+          .listEndpoints()
+          .some((other) => other.health.isResponding() && !denyingEndpoints.has(other));
       }
       const delayMillis = drawDelayMillis(INITIAL_BACKOFF_MILLIS, retryCount);
       // A send that has no time to be answered would only turn a refusal into an unknown outcome.
@@ -153,40 +152,20 @@ export class Dispatcher {
     }
   }
 
-  /**
-   * Returns the next available endpoint after previous, or undefined if none is by deadlineMillis. A slow or stalled endpoint is
-   * chosen only if no other is available, or only previous is, which has just failed.
-   */
+  /** Returns undefined if no endpoint responds by deadlineMillis. previous has just failed. */
   async #waitForEndpoint(
+    request: Request,
     previous: Endpoint | undefined,
     deadlineMillis: number,
   ): Promise<Endpoint | undefined> {
-    const endpoints = this.#endpoints;
-    const startIndex = previous
-      ? endpoints.indexOf(previous) + 1
-      : this.#nextEndpointIndex++ % endpoints.length;
-    const candidates = [...endpoints.slice(startIndex), ...endpoints.slice(0, startIndex)];
     for (;;) {
-      candidates
-        .filter((endpoint) => !endpoint.available || endpoint.slow)
-        .forEach((endpoint) => void endpoint.sendProbe());
-      const available =
-        this.#binding.tryBind() === undefined
-          ? undefined
-          : (candidates.find(
-              (endpoint) =>
-                endpoint.available && !endpoint.slow && !endpoint.stalled && endpoint !== previous,
-            ) ??
-            candidates.find((endpoint) => endpoint.available && !endpoint.stalled) ??
-            candidates.find((endpoint) => endpoint.available));
-      if (available) {
-        if (this.#binding.needsFirstMap()) void this.#sendMapQuery(available);
-        candidates
-          .filter((other) => other.available && other.stalled && other !== available)
-          .forEach((other) => void this.#sendStallQuery(other, this.#createHeaders()));
+      const endpoint = this.#router.chooseEndpoint(request.slot, previous);
+      if (this.#binding.tryBind() !== undefined && endpoint) {
+        if (this.#binding.needsFirstMap()) void this.#sendMapQuery(endpoint);
+        return endpoint;
       }
-      if (available || performance.now() >= deadlineMillis) return available;
-      if (candidates.every((endpoint) => endpoint.clusterError)) return undefined;
+      if (performance.now() >= deadlineMillis) return undefined;
+      if (this.#router.listEndpoints().every((each) => each.clusterError)) return undefined;
       if (this.#binding.lacksMajority()) this.#requestMaps();
       await sleep(AVAILABILITY_POLL_MILLIS);
     }
@@ -194,7 +173,9 @@ export class Dispatcher {
 
   /** Asks the available endpoints for their cluster map. Throws if all have refused the credentials. */
   #requestMaps(): void {
-    const endpoints = this.#endpoints.filter((endpoint) => endpoint.available);
+    const endpoints = this.#router.configuredEndpoints.filter(({ health }) =>
+      health.isResponding(),
+    );
     endpoints.forEach((endpoint) => void this.#sendMapQuery(endpoint));
     const accessError = endpoints[0]?.mapAccessError;
     if (accessError && endpoints.every((endpoint) => endpoint.mapAccessError)) throw accessError;
@@ -204,7 +185,7 @@ export class Dispatcher {
     if (performance.now() < endpoint.nextMapQueryMillis) return;
     endpoint.nextMapQueryMillis = Infinity;
     endpoint.mapAccessError = undefined;
-    const response = await sendQuery(endpoint, "/v1/cluster", this.#options.headers);
+    const response = await endpoint.sendQuery("/v1/cluster", this.#options.headers);
     endpoint.nextMapQueryMillis = performance.now() + MAP_QUERY_INTERVAL_MILLIS;
     if (!response?.clusterId || endpoint.clusterError) return;
     const { nodes } = parseObject(response.text) as {
@@ -255,85 +236,51 @@ export class Dispatcher {
       if (hasTime && this.#acquireResend()) controller.abort();
     };
     const uploadHeaders = largeBodyBytes ? { [UPLOAD_ID_HEADER]: randomUUID() } : undefined;
-    let awaitsReply = true;
-    const abortUnlessUploading = async () => {
-      const probe = uploadHeaders && (await sendQuery(endpoint, "/livez", uploadHeaders));
-      if (!awaitsReply) return;
-      const delayMillis = resendDelayMillis - (probe?.uploadIdleMillis ?? Infinity);
-      if (delayMillis > 0) resendTimer = setTimeout(() => void abortUnlessUploading(), delayMillis);
+    const send: Send = { controller, startMillis: performance.now(), queueMillis };
+    /** Returns the time since a part of the reply arrived, or else of the upload. */
+    const getIdleMillis = async () => {
+      const probe =
+        uploadHeaders &&
+        send.progressMillis === undefined &&
+        (await endpoint.sendQuery("/livez", uploadHeaders));
+      if (send.progressMillis !== undefined) return performance.now() - send.progressMillis;
+      return probe ? probe.uploadIdleMillis : Infinity;
+    };
+    const abortIfIdle = async () => {
+      const delayMillis = resendDelayMillis - (await getIdleMillis());
+      if (!endpoint.sends.has(send)) return;
+      if (delayMillis > 0) resendTimer = setTimeout(() => void abortIfIdle(), delayMillis);
       else abortForResend();
     };
     let resendTimer = setTimeout(() => {
-      const transferMillis = largeBodyBytes && this.#uploadBytes / TRANSFER_BYTES_PER_MILLI;
+      const isUploading = largeBodyBytes > 0 && send.progressMillis === undefined;
+      const transferMillis = isUploading ? this.#uploadBytes / TRANSFER_BYTES_PER_MILLI : 0;
       // A firewall may have dropped the connection, so the allowance leaves time for a resend.
       const spareMillis = Math.max(0, deadlineMillis - performance.now() - resendDelayMillis);
-      resendTimer = setTimeout(
-        () => void abortUnlessUploading(),
-        Math.min(transferMillis, spareMillis),
-      );
+      resendTimer = setTimeout(() => void abortIfIdle(), Math.min(transferMillis, spareMillis));
     }, waitMillis + resendDelayMillis);
-    // A node that is cut off from its peers answers probes, and serves nothing.
-    let progressMillis = performance.now() + waitMillis;
-    const stallCheck = setInterval(() => {
-      const limitMillis = Math.min(
-        endpoint.getAnswerTimeoutMillis(),
-        this.#options.timeoutMillis / 2,
-      );
-      const stallMillis = Math.max(progressMillis, endpoint.lastServedMillis) + limitMillis;
-      if (performance.now() < stallMillis) return;
-      // The queries tell that from a slow upload, or from a shard that is down.
-      endpoint.stalled = true;
-      const alternative = this.#endpoints.find((other) => other.available && !other.stalled);
-      if (!alternative) return;
-      void this.#sendStallQuery(endpoint, headers);
-      if (alternative.lastServedMillis < stallMillis)
-        void this.#sendStallQuery(alternative, headers);
-      else if (performance.now() >= stallMillis + limitMillis + queueMillis) controller.abort();
-    }, STALL_CHECK_INTERVAL_MILLIS);
+    this.#router.startTicks();
     const response = await endpoint.sendRequest(
       `${request.path}?${query.toString()}`,
       { method: request.method, headers: { ...headers, ...uploadHeaders }, body },
-      controller,
-      () => {
-        awaitsReply = false;
-        progressMillis = performance.now();
-        clearTimeout(resendTimer);
-        resendTimer = setTimeout(abortForResend, resendDelayMillis);
-      },
-      queueMillis,
+      send,
     );
-    awaitsReply = false;
     clearTimeout(deadlineTimer);
-    clearInterval(stallCheck);
     clearTimeout(resendTimer);
     this.#uploadBytes -= largeBodyBytes;
     if (!response) return { refusal: this.#createUnavailableError(), inDoubt: true };
     // Only a node's reply proves anything, and a proxy's may have the same form.
     if (response.clusterId === headers[CLUSTER_ID_HEADER]) {
       const result = classifyResponse(response);
-      if ("answer" in result) endpoint.recordServed();
-      else if (request.stagesSteps && result.refusal.code === "UNAVAILABLE") result.inDoubt = true;
+      if ("answer" in result || response.leaderHint !== null)
+        this.#router.recordLeader(request.slot, endpoint, response.leaderHint);
+      if ("refusal" in result && request.stagesSteps && result.refusal.code === "UNAVAILABLE")
+        result.inDoubt = true;
       return result;
     }
     return response.clusterId !== null && endpoint.clusterError
       ? { refusal: endpoint.clusterError, inDoubt: response.code !== WRONG_CLUSTER_STATUS }
       : createUnansweredResult(response);
-  }
-
-  /**
-   * Reads an unused key at a new snapshot. Like a commit, that needs a shard leader and the oracle,
-   * so a node in a minority partition cannot answer it even for a shard that it leads.
-   */
-  async #sendStallQuery(endpoint: Endpoint, headers: Record<string, string>): Promise<void> {
-    if (performance.now() < endpoint.nextStallQueryMillis) return;
-    endpoint.nextStallQueryMillis = performance.now() + STALL_QUERY_INTERVAL_MILLIS;
-    const response = await sendQuery(
-      endpoint,
-      `/v1/read?timeout_millis=${STALL_QUERY_TIMEOUT_MILLIS}`,
-      headers,
-      JSON.stringify({ keys: [{ partition: `cedartx-probe/${randomUUID()}` }] }),
-    );
-    if (response?.clusterId && "answer" in classifyResponse(response)) endpoint.recordServed();
   }
 
   #getRemainingWaitMillis(deadlineMillis: number): number {
@@ -351,13 +298,13 @@ export class Dispatcher {
   }
 
   #createUnavailableError(): RefusalError {
-    const clusterError = this.#endpoints.find((endpoint) => endpoint.clusterError)?.clusterError;
-    if (clusterError && !this.#endpoints.some((endpoint) => endpoint.available))
-      return clusterError;
+    const endpoints = this.#router.listEndpoints();
+    const clusterError = endpoints.find((endpoint) => endpoint.clusterError)?.clusterError;
+    if (clusterError && !endpoints.some(({ health }) => health.isResponding())) return clusterError;
     const bindingError = this.#binding.describeBlockingEndpoint();
     if (bindingError !== undefined) return new RefusalError("UNAVAILABLE", bindingError);
-    const failures = this.#endpoints
-      .filter((endpoint) => !endpoint.available)
+    const failures = endpoints
+      .filter(({ health }) => !health.isResponding())
       .slice(0, MAX_REPORTED_FAILURE_COUNT);
     return new RefusalError(
       "UNAVAILABLE",
@@ -367,23 +314,6 @@ export class Dispatcher {
       ].join("; "),
     );
   }
-}
-
-/** Sends one GET, or a POST of body, and returns undefined if it fails or exceeds STALL_QUERY_TIMEOUT_MILLIS. */
-async function sendQuery(
-  endpoint: Endpoint,
-  path: string,
-  headers: Record<string, string>,
-  body?: string,
-): Promise<HttpReply | undefined> {
-  const controller = new AbortController();
-  const timer = setTimeout(() => {
-    controller.abort();
-  }, STALL_QUERY_TIMEOUT_MILLIS).unref();
-  const init = body === undefined ? { headers } : { method: "POST", headers, body };
-  const response = await endpoint.sendRequest(path, init, controller, () => undefined);
-  clearTimeout(timer);
-  return response;
 }
 
 function classifyResponse(response: HttpReply): SendResult {

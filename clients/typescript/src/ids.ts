@@ -1,7 +1,8 @@
-import { randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 import type { CommitStep } from "./types.js";
 
 const SLOT_MASK = 0xffff;
+const UUID_PATTERN = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i;
 const CRC32C_POLYNOMIAL = 0x82f63b78;
 
 /** Returns a version 7 UUID whose home is the shard of the first write, which saves a round trip. */
@@ -22,6 +23,16 @@ export function generateId(steps: readonly CommitStep[] = []): string {
 /** An ID's slot is its last 16 bits plus this checksum of the rest, with two zero bytes inserted. */
 export function hashIdPrefix(id: Buffer): number {
   return computeCrc32c(Buffer.concat([id.subarray(0, 8), Buffer.alloc(2), id.subarray(8, 14)]));
+}
+
+/** Returns the slot of a transaction's home. A node hashes an id that is no UUID to one of version 8. */
+export function getHomeSlot(id: string): number {
+  const isUuid = UUID_PATTERN.test(id);
+  const bytes = isUuid
+    ? Buffer.from(id.replaceAll("-", ""), "hex")
+    : createHash("sha256").update(id).digest();
+  if (!isUuid) bytes.writeUInt8(0x80 | (bytes.readUInt8(6) & 0x0f), 6);
+  return (bytes.readUInt16BE(14) + hashIdPrefix(bytes)) & SLOT_MASK;
 }
 
 export function getSlot(partition: string): number {

@@ -8,6 +8,15 @@ public final class Headers {
   /** In a response while the node is far slower than its peers: cpu, disk or network. */
   public static final String SLOW_RESOURCE = "cedartx-slow-resource";
 
+  /** In an HTTP response while the node gets no answer from the timestamp oracle. */
+  public static final String ISOLATED = "cedartx-isolated";
+
+  /** In the HTTP response to a forwarded request: SHARD/SHARD_COUNT and its leader's HOST:PORT. */
+  public static final String LEADER = "cedartx-leader";
+
+  /** In a gRPC call: the size above which a result is replaced with Response.result_withheld. */
+  public static final String MAX_RESULT_BYTES = "cedartx-max-result-bytes";
+
   /** In an ExecuteStream call: asks for empty batches while a request message arrives slowly. */
   public static final String UPLOAD_PROGRESS = "cedartx-upload-progress";
 

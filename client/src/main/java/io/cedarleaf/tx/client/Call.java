@@ -9,21 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One logical request, over all of its sends. Times are relative to the dispatcher's start. */
 final class Call {
-  /** A probe queues behind a large request, which is allowed to travel at 10 MB/s. */
+  /** A request_id is the call's sequence number followed by this many bits of its send count. */
+  static final int SEND_COUNT_BITS = 16;
+
+  /** A request is allowed to travel at 10 MB/s before its wait starts. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
-  private static final int MIN_LARGE_REQUEST_BYTES = 4 << 10;
-
-  /** How long a router's queue or retransmissions are assumed to interrupt an upload. */
-  private static final long MAX_UPLOAD_STALL_NANOS = 3_000_000_000L;
-
-  /** A node sees an upload advance only in whole HTTP/2 frames. */
-  private static final int FRAME_BYTES = 16 << 10;
+  /** One HTTP/2 frame. A node can report the progress of no smaller upload. */
+  private static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
 
   final ByteString serializedRequest;
   private final boolean decidesOutcome;
   final boolean stagesSteps;
-  final boolean readsRecords;
+
+  /** The connection for further sends. */
+  Connection.Kind connectionKind;
 
   /** -1 if the request concerns no shard. */
   final int slot;
@@ -44,8 +44,8 @@ final class Call {
   /** The request_id of the latest send. */
   long requestId;
 
-  /** The target of the latest send. */
-  @Nullable Node node;
+  /** The connection of the latest send. */
+  @Nullable Connection connection;
 
   /** The target of the first send, whose window the call counts against. */
   @Nullable Node firstNode;
@@ -67,7 +67,7 @@ final class Call {
     this.serializedRequest = serializedRequest;
     decidesOutcome = request.hasCommit() || request.hasGetStatus() || request.hasAbort();
     stagesSteps = request.hasStage();
-    readsRecords = request.hasRead() || request.hasScan();
+    connectionKind = chooseConnectionKind(request, serializedRequest.size());
     transferNanos = serializedRequest.size() * TRANSFER_NANOS_PER_BYTE;
     slot = Router.getSlot(request);
     this.timeoutNanos = timeoutNanos;
@@ -100,56 +100,28 @@ final class Call {
     return sendFields;
   }
 
-  boolean isLarge() {
-    return serializedRequest.size() >= MIN_LARGE_REQUEST_BYTES;
+  private static Connection.Kind chooseConnectionKind(Request request, int sizeBytes) {
+    // mutation client-large-request: delete statement
+    if (sizeBytes >= MIN_LARGE_REQUEST_BYTES) {
+      return request.hasRead() ? Connection.Kind.DOWNLOAD : Connection.Kind.UPLOAD;
+    }
+    // Such a page is usually full, and a node that withholds it would have to read it twice.
+    boolean readsLaterPage =
+        !request.getRead().getCursor().isEmpty()
+            || !request.getScan().getCursor().isEmpty()
+            || request.getMaintenance().hasReadPage();
+    return readsLaterPage ? Connection.Kind.DOWNLOAD : Connection.Kind.MAIN;
   }
 
-  /** Returns whether the request is of a kind whose response holds no values. */
-  boolean hasSmallResponse() {
-    return decidesOutcome || stagesSteps;
-  }
-
-  /**
-   * Returns whether the answer queues behind another call's long download, and a duplicate is
-   * cheap. That of a read is not, since the node would still send its first response, which may be
-   * large.
-   */
-  boolean shouldBypassDownload() {
-    // mutation client-download-earlier-commit: replace `Math.max(sentNanos, node.pendingReadNanos)`
-    // with `sentNanos`
-    return hasSmallResponse()
-        && !isLarge()
-        && node != null
-        && node.isBlockedByDownload()
-        && Math.max(sentNanos, node.pendingReadNanos) > node.downloadStartNanos;
+  /** Returns the target of the latest send. */
+  @Nullable Node getNode() {
+    return connection == null ? null : connection.node;
   }
 
   /** Returns the time since the latest send, less its wait and the time that transfers may take. */
   long getWaitedNanos(long nowNanos) {
-    long startNanos = sentNanos + transferNanos + getRemainingWaitNanos(sentNanos);
-    if (node != null) {
-      startNanos = Math.max(startNanos, node.downloadNanos);
-      if (isLarge()) {
-        startNanos = Math.max(startNanos, computeUploadDeadlineNanos(node));
-      }
-    }
-    return nowNanos - startNanos;
-  }
-
-  /** Returns until when the upload to target counts as advancing. */
-  private long computeUploadDeadlineNanos(Node target) {
-    long contactNanos = Math.max(target.uploadNanos, target.separateProbeNanos);
-    if (contactNanos <= sentNanos) {
-      return sentNanos;
-    }
-    // A request below one frame needs less time on the same link.
-    long stallNanos =
-        MAX_UPLOAD_STALL_NANOS * Math.min(serializedRequest.size(), FRAME_BYTES) / FRAME_BYTES;
-    // A node also answers separate probes if a firewall has dropped the upload's connection.
-    // mutation client-upload-stall: replace `target.uploadNanos` with `contactNanos`
-    return Math.min(
-        contactNanos + FailureDetector.PROBE_INTERVAL_NANOS + FailureDetector.PROBE_TIMEOUT_NANOS,
-        Math.max(sentNanos, target.uploadNanos) + Math.min(stallNanos, timeoutNanos / 3));
+    return nowNanos
+        - Math.max(sentNanos + transferNanos + getRemainingWaitNanos(sentNanos), connection == null ? 0 : connection.progressNanos);
   }
 
   /** Stops waiting for the latest send, which may still take effect. */

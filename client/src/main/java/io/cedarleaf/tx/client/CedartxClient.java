@@ -58,7 +58,6 @@ public final class CedartxClient implements AutoCloseable {
         new VersionScope(
             dispatcher::getClusterId,
             request -> options.interceptor().intercept(request, dispatcher::submit));
-    environment.transport().start(dispatcher);
   }
 
   /** Creates a gRPC client with default options from "HOST:PORT,...". It connects on first use. */

@@ -172,7 +172,7 @@ final class ClusterBinding {
   }
 
   private boolean hasWaitEnded(Call call, long nowNanos) {
-    long waitNanos = Math.min(FailureDetector.PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
+    long waitNanos = Math.min(EndpointHealth.MIN_PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
     return pendingEndpoints.size() <= unprobedCount || nowNanos - firstAnswerNanos >= waitNanos;
   }
 

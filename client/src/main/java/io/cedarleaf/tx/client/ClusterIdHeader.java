@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Restricts the calls on a gRPC channel to one cluster. */
 public final class ClusterIdHeader {
-  private static final Metadata.Key<String> KEY =
+  static final Metadata.Key<String> KEY =
       Metadata.Key.of(Headers.CLUSTER_ID, Metadata.ASCII_STRING_MARSHALLER);
 
   private ClusterIdHeader() {}

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.client;
 
+import static io.cedarleaf.tx.client.Call.SEND_COUNT_BITS;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -27,14 +29,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends calls and resends them until they have an answer or reach their deadline.
  *
- * <p>A call moves when the {@link FailureDetector} finds its node unavailable, or its {@link Route}
- * finds that another node serves the shard. One periodic tick, which stops when idle, serves all
- * timeouts. Everything but submit and close runs on the scheduler.
+ * <p>A call moves when the {@link EndpointHealth} of its node says so, or its {@link Route} has a
+ * newer leader. One periodic tick, which stops when idle, serves all timeouts. Everything but submit
+ * and close runs on the scheduler.
  */
-final class Dispatcher implements Transport.Listener {
+final class Dispatcher {
   private static final long TICK_NANOS = 25_000_000;
   private static final long MAX_REPLY_MARGIN_NANOS = 250_000_000;
-  private static final long STALL_QUERY_INTERVAL_NANOS = 1_000_000_000;
   private static final long INITIAL_BACKOFF_NANOS = 25_000_000;
 
   /**
@@ -44,9 +45,6 @@ final class Dispatcher implements Transport.Listener {
 
   private static final int MAX_OVERLOAD_RETRY_COUNT = 2;
   private static final int MAX_CALLS_PER_TASK = 1_024;
-
-  /** A request_id is the call's sequence number followed by this many bits of its send count. */
-  private static final int SEND_COUNT_BITS = 16;
 
   final HotSlots hotSlots;
 
@@ -61,7 +59,7 @@ final class Dispatcher implements Transport.Listener {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final Outbox outbox;
   private final FailureDetector detector;
-  private final Set<Node> disconnectedNodes = new HashSet<>();
+  private final Set<Connection> brokenConnections = new HashSet<>();
   private volatile long batchDelayNanos;
   private long lastSequenceNumber;
   private long nowNanos;
@@ -76,12 +74,13 @@ final class Dispatcher implements Transport.Listener {
     startNanos = environment.clock().getNanoTime();
     router =
         new Router(
-            options.endpoints(), this::sendProbe, this::sendStallQuery, environment.random());
+            options.endpoints(), this::checkNode, environment.random());
     hotSlots = new HotSlots(environment.clock());
     limiter = new LoadLimiter(options);
-    outbox = new Outbox(environment);
     binding = new ClusterBinding(options);
-    detector = new FailureDetector(router, binding, outbox, environment.transport());
+    outbox = new Outbox(environment, () -> requireNonNull(getClusterId()));
+    detector = new FailureDetector(router, binding, outbox, this::scheduleResends);
+    outbox.startTransports(ConnectionListener::new);
   }
 
   /** Returns null until a node has answered. Thread-safe. */
@@ -129,18 +128,60 @@ final class Dispatcher implements Transport.Listener {
             () -> {
               closed = true;
               List.copyOf(calls.values()).forEach(this::failClosed);
-              outbox.clear();
-              environment.transport().close();
+              outbox.close();
               environment.scheduler().close();
             });
   }
 
-  @Override
-  public void onResponses(String endpoint, List<Response> responses) {
-    nowNanos = readClock();
-    Node node = router.getNode(endpoint);
-    boolean wasAvailable = node.available;
-    detector.recordResponses(node, responses, nowNanos);
+  /** Receives the events of one transport. */
+  private final class ConnectionListener implements Transport.Listener {
+    private final Connection.Kind kind;
+
+    ConnectionListener(Connection.Kind kind) {
+      this.kind = kind;
+    }
+
+    @Override
+    public void onResponses(String endpoint, List<Response> responses) {
+      handleResponses(beginEvent(endpoint), responses);
+    }
+
+    @Override
+    public boolean isCallCompleted(long callNumber) {
+      return callNumber != 0 && !calls.containsKey(callNumber);
+    }
+
+    @Override
+    public void onProgress(String endpoint) {
+      beginEvent(endpoint).recordProgress(nowNanos);
+    }
+
+    @Override
+    public void onDisconnected(String endpoint, String cause) {
+      detector.recordDisconnect(beginEvent(endpoint), cause, nowNanos);
+    }
+
+    /** A new token reaches the nodes one at a time, so calls fail early only if all refuse. */
+    @Override
+    public void onAccessDenied(String endpoint, String cause) {
+      onDisconnected(endpoint, cause);
+      router.getNode(endpoint).accessDenied = true;
+      if (router.isAccessDeniedEverywhere()) {
+        failCalls(Responses.createRefusal(RefusalCode.UNAUTHENTICATED, detector.getLastFailure()));
+      }
+    }
+
+    /** Updates nowNanos, and returns this transport's connection to endpoint. */
+    private Connection beginEvent(String endpoint) {
+      nowNanos = readClock();
+      return router.getNode(endpoint).getConnection(kind);
+    }
+  }
+
+  private void handleResponses(Connection connection, List<Response> responses) {
+    Node node = connection.node;
+    boolean wasServing = node.isServing();
+    detector.recordResponses(connection, responses, nowNanos);
     String clusterError = binding.findError(router.getEndpointCount());
     if (clusterError != null) {
       // mutation client-delayed-batch-mix: delete statement
@@ -148,21 +189,19 @@ final class Dispatcher implements Transport.Listener {
       failCalls(Responses.createRefusal(RefusalCode.WRONG_CLUSTER, clusterError));
       return;
     }
-    boolean wasSearching = node.available && !wasAvailable && router.resetSearch();
+    boolean wasSearching = !wasServing && node.isAvailable() && router.resetSearch();
     for (Response response : responses) {
       if (response.hasHotSlot()) {
         hotSlots.addSlot(response.getHotSlot());
       }
-      if (response.hasLeaderHint() && !router.applyHint(response.getLeaderHint())) {
-        sendProbe(node); // Its answer is the node's map.
+      if (response.hasLeaderHint() && !router.applyHint(response.getLeaderHint(), nowNanos)) {
+        detector.fetchMap(node, nowNanos);
       }
       Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
       if (call != null) {
         router.recordBatchDelay(node, response.getBatchDelayMicros(), nowNanos);
         handleResponse(call, response, node);
         detector.refreshMap(node, nowNanos);
-      } else if (response.getRequestId() >>> SEND_COUNT_BITS == 0) {
-        router.recordLeaderQuery(response, node, nowNanos);
       }
     }
     if (wasSearching || !binding.isBound()) {
@@ -171,61 +210,31 @@ final class Dispatcher implements Transport.Listener {
     outbox.flush();
   }
 
-  @Override
-  public boolean isCallCompleted(long callNumber) {
-    return callNumber != 0 && !calls.containsKey(callNumber);
-  }
-
-  @Override
-  public void onPartialResponse(String endpoint) {
-    detector.recordDownload(router.getNode(endpoint), readClock());
-  }
-
-  @Override
-  public void onSeparateProbeAnswer(String endpoint) {
-    router.getNode(endpoint).separateProbeNanos = readClock();
-  }
-
-  @Override
-  public void onUploadProgress(String endpoint) {
-    router.getNode(endpoint).uploadNanos = readClock();
-  }
-
-  @Override
-  public void onDisconnected(String endpoint, String cause) {
-    nowNanos = readClock();
-    Node node = router.getNode(endpoint);
-    detector.recordDisconnect(node, cause, nowNanos);
-    if (node.hasCalls) {
-      node.hasCalls = false;
-      if (disconnectedNodes.isEmpty()) {
+  /** One pass over the calls serves all connections that broke together. */
+  private void scheduleResends(Connection brokenConnection) {
+    if (brokenConnection.hasCalls) {
+      brokenConnection.hasCalls = false;
+      if (brokenConnections.isEmpty()) {
         environment.scheduler().schedule(0, this::resendDisconnectedCalls);
       }
-      disconnectedNodes.add(node);
+      brokenConnections.add(brokenConnection);
     }
   }
 
-  /** One pass over the calls serves all connections that broke together. */
   private void resendDisconnectedCalls() {
     nowNanos = readClock();
     for (Call call : calls.values()) {
-      if (disconnectedNodes.contains(call.node)) {
+      if (call.connection != null && brokenConnections.contains(call.connection)) {
         call.abandonSend();
+        // No probe precedes a transfer connection, so only a backoff spaces its attempts.
+        if (!call.connection.isMain()) {
+          startBackoff(call);
+        }
       }
     }
-    disconnectedNodes.clear();
+    brokenConnections.clear();
     checkCalls();
     outbox.flush();
-  }
-
-  /** A new token reaches the nodes one at a time, so calls fail early only if all nodes refuse. */
-  @Override
-  public void onAccessDenied(String endpoint, String cause) {
-    onDisconnected(endpoint, cause);
-    router.getNode(endpoint).accessDenied = true;
-    if (router.isAccessDeniedEverywhere()) {
-      failCalls(Responses.createRefusal(RefusalCode.UNAUTHENTICATED, detector.getLastFailure()));
-    }
   }
 
   private void failCalls(Response refusal) {
@@ -321,23 +330,13 @@ final class Dispatcher implements Transport.Listener {
     tickScheduled = false;
     nowNanos = readClock();
     // After a pause of this process, responses may be waiting unread: silence then proves nothing.
-    boolean tickOnTime = nowNanos - lastTickNanos < FailureDetector.PROBE_INTERVAL_NANOS;
+    boolean tickOnTime = nowNanos - lastTickNanos < EndpointHealth.PROBE_INTERVAL_NANOS;
     for (Call call : calls.values()) {
-      if (tickOnTime && call.inFlight && call.node != null) {
-        detector.checkLiveness(
-            call.node, Math.min(call.sentNanos, call.node.firstUnansweredSendNanos), nowNanos);
-        if (call.isLarge()) {
-          detector.checkUpload(call.node, nowNanos);
-          checkResendTarget(call, call.node);
+      if (tickOnTime && call.inFlight && call.connection != null) {
+        detector.checkConnection(call.connection, call.sentNanos, nowNanos);
+        if (!call.connection.isMain()) {
+          detector.checkConnection(call.connection.node.main, call.sentNanos, nowNanos);
         }
-        if (router.checkStall(call, call.node, nowNanos)) {
-          // mutation client-stalled-proxy: insert `call.node.stalledSinceNanos = nowNanos;`
-          reconnectStalledProxy(call, call.node);
-        }
-        if (call.readsRecords) {
-          call.node.pendingReadNanos = nowNanos;
-        }
-        checkProgress(call);
       }
     }
     if (!binding.isBound()) {
@@ -349,50 +348,15 @@ final class Dispatcher implements Transport.Listener {
     scheduleTick();
   }
 
-  /**
-   * Replaces the connection to an endpoint that stays stalled and is no member's address. It may be
-   * a load balancer, which keeps an established connection on a node that is cut off from its
-   * peers.
-   */
-  private void reconnectStalledProxy(Call call, Node node) {
-    long sinceNanos =
-        Math.max(node.stalledSinceNanos, Math.max(node.downloadNanos, node.uploadNanos));
-    long limitNanos = Math.max(FailureDetector.RECONNECT_TIMEOUT_NANOS, call.timeoutNanos / 3);
-    if (nowNanos - sinceNanos >= limitNanos && node.available && !router.isMember(node)) {
-      node.stalledSinceNanos = nowNanos;
-      environment.transport().disconnect(node.endpoint);
-      onDisconnected(node.endpoint, "no request was served for " + limitNanos / 1_000_000 + " ms");
-    }
-  }
-
-  /** Probes the node of the next send, whose connection a firewall may also have dropped. */
-  private void checkResendTarget(Call call, Node node) {
-    if (node.separateProbeNanos > call.sentNanos && node.uploadNanos <= call.sentNanos) {
-      Node target = router.chooseNode(call, node);
-      if (target != null) {
-        detector.checkLiveness(target, call.sentNanos, nowNanos);
-      }
-    }
-  }
-
-  private void checkProgress(Call call) {
-    Route route = router.getRoute(call);
-    if (route != null && route.needsLeaderQuery(call.getWaitedNanos(nowNanos), nowNanos)) {
-      Request query = route.startLeaderQuery(nowNanos);
-      Node node = router.chooseNode(call, call.node);
-      if (node != null) {
-        outbox.addRequest(node, query.toByteString());
-      }
-    }
-  }
-
   /** Ends calls at their deadline, and sends those that are due. */
   private void checkCalls() {
     var expiredCalls = new ArrayList<Call>();
     for (Call call : calls.values()) {
       if (nowNanos >= call.deadlineNanos) {
         expiredCalls.add(call);
-      } else if (call.inFlight ? shouldResend(call) : nowNanos >= call.retryNanos) {
+      } else if (call.inFlight) {
+        checkSend(call, requireNonNull(call.connection));
+      } else if (nowNanos >= call.retryNanos) {
         sendCall(call);
       }
     }
@@ -419,22 +383,28 @@ final class Dispatcher implements Transport.Listener {
             + detector.getLastFailure());
   }
 
-  private boolean shouldResend(Call call) {
+  /** Resends call, whose latest send is unanswered, if that is likely to get an earlier answer. */
+  private void checkSend(Call call, Connection connection) {
+    Node node = connection.node;
     long waitedNanos = call.getWaitedNanos(nowNanos);
-    if (call.node != null && !call.node.available) {
-      return waitedNanos >= 0 || call.isWatch();
+    // A transfer that advances can delay the probes of the main connection.
+    if (!node.isServing() && !connection.isServing() && (waitedNanos >= 0 || call.isWatch())) {
+      Node target = router.chooseNode(call, node);
+      if (target != null && node.main.health.shouldMoveCallsTo(target.main.health)) {
+        sendCall(call, target);
+        return;
+      }
+      if (target != null) {
+        checkNode(target);
+      }
     }
     Route route = router.getRoute(call);
-    if (route != null && route.hasNewerLeader(call, waitedNanos, nowNanos)) {
-      return true;
-    }
-    if (call.shouldBypassDownload()
-        && !router.bypassDownload(requireNonNull(call.node), call, null).isBlockedByDownload()) {
-      return limiter.tryAcquireResend();
-    }
     // A node that serves other calls may still have lost this one.
-    return waitedNanos >= Math.max(call.timeoutNanos / 3, FailureDetector.PROBE_TIMEOUT_NANOS)
-        && limiter.tryAcquireResend();
+    long lossNanos = Math.max(call.timeoutNanos / 3, EndpointHealth.MIN_PROBE_TIMEOUT_NANOS);
+    if ((route != null && route.hasNewerLeader(call, nowNanos))
+        || (waitedNanos >= lossNanos && node.isAvailable() && limiter.tryAcquireResend())) {
+      sendCall(call);
+    }
   }
 
   /** Sends call if a node is available, preferably not to the node that failed to serve it. */
@@ -443,11 +413,16 @@ final class Dispatcher implements Transport.Listener {
     boolean overloaded =
         call.lastRefusal != null
             && call.lastRefusal.getRefusal().getCode() == RefusalCode.OVERLOADED;
-    Node node = router.chooseNode(call, overloaded && !call.inFlight ? null : call.node);
-    if (node == null && call.node != null && call.node.available) {
-      node = call.node;
+    Node previous = call.getNode();
+    Node node = router.chooseNode(call, overloaded && !call.inFlight ? null : previous);
+    if (previous != null && (node == null ? previous.isAvailable() : isWorse(node, previous))) {
+      node = previous;
     }
     sendCall(call, node);
+  }
+
+  private static boolean isWorse(Node node, Node other) {
+    return !node.isServing() && other.isServing();
   }
 
   private void sendCall(Call call, @Nullable Node node) {
@@ -461,12 +436,10 @@ final class Dispatcher implements Transport.Listener {
       node.getWindow(call).callCount++;
     }
     call.abandonSend();
-    node.hasCalls = true;
-    // mutation client-short-timeout: replace `node.lastResponseNanos` with `nowNanos`
-    if (node.firstUnansweredSendNanos <= node.lastResponseNanos) {
-      node.firstUnansweredSendNanos = nowNanos;
-    }
-    call.node = node;
+    Connection connection = outbox.chooseConnection(node, call);
+    connection.hasCalls = true;
+    connection.health.recordSend(nowNanos);
+    call.connection = connection;
     call.inFlight = true;
     call.sentNanos = nowNanos;
     call.requestId =
@@ -481,14 +454,14 @@ final class Dispatcher implements Transport.Listener {
             .build();
     // A parser merges concatenated messages, and the later value of a field wins.
     outbox.addRequest(
-        node, call.serializedRequest.concat(sendFields.toByteString()), call.sequenceNumber);
+        connection, call.serializedRequest.concat(sendFields.toByteString()), call.sequenceNumber);
   }
 
   private void handleResponse(Call call, Response response, Node node) {
     boolean unknown =
         response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN;
-    if (!unknown && !response.hasRefusal()) {
-      router.recordServed(call, node, response.hasLeaderHint(), nowNanos);
+    if (!unknown && !response.hasRefusal() && !response.getResultWithheld()) {
+      router.recordServed(call, node, response.hasLeaderHint());
       limiter.recordCompletion();
       requireNonNull(call.firstNode).recordServedCall(call);
       completeCall(call, response);
@@ -498,6 +471,11 @@ final class Dispatcher implements Transport.Listener {
       return; // A failure of an earlier send says nothing about the latest.
     }
     call.inFlight = false;
+    if (response.getResultWithheld()) {
+      call.connectionKind = Connection.Kind.DOWNLOAD;
+      sendCall(call, node);
+      return;
+    }
     call.inDoubt |= unknown;
     call.lastRefusal =
         unknown
@@ -519,10 +497,7 @@ final class Dispatcher implements Transport.Listener {
           call.hasUnknownOutcome()
               || (call.overloadCount++ < MAX_OVERLOAD_RETRY_COUNT && limiter.tryAcquireResend());
     }
-    call.retryNanos =
-        nowNanos
-            + Backoff.drawDelayNanos(
-                environment.random(), INITIAL_BACKOFF_NANOS, call.sendCount - 1);
+    startBackoff(call);
     // A send that has no time to be answered would only turn a refusal into an unknown outcome.
     long marginNanos = Math.min(MAX_REPLY_MARGIN_NANOS, call.timeoutNanos / 5);
     if (!retryable || call.retryNanos + marginNanos >= call.deadlineNanos) {
@@ -530,16 +505,15 @@ final class Dispatcher implements Transport.Listener {
     }
   }
 
-  private void sendProbe(Node node) {
-    detector.sendProbe(node, nowNanos);
+  private void startBackoff(Call call) {
+    call.retryNanos =
+        nowNanos
+            + Backoff.drawDelayNanos(
+                environment.random(), INITIAL_BACKOFF_NANOS, call.sendCount - 1);
   }
 
-  /** The answer shows that node reaches a leader again. */
-  private void sendStallQuery(Node node, Route route) {
-    if (nowNanos >= node.nextStallQueryNanos) {
-      node.nextStallQueryNanos = nowNanos + STALL_QUERY_INTERVAL_NANOS;
-      outbox.addRequest(node, route.startLeaderQuery(nowNanos).toByteString());
-    }
+  private void checkNode(Node node) {
+    detector.checkNode(node, nowNanos);
   }
 
   private void failClosed(Call call) {

@@ -4,23 +4,23 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.client.EndpointHealth.Action;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Decides which nodes are available.
- *
- * <p>Failure is detected per node, not per call. A node that has an outstanding request and sends
- * nothing gets a probe, which it answers without consulting any other node. Only if the probe also
- * goes unanswered is it unavailable, so a slow cluster receives no duplicates.
+ * Feeds the {@link EndpointHealth} of each connection, and performs its actions. A probe is a
+ * request for the cluster map, which a node answers without consulting any other.
  */
 final class FailureDetector {
-  static final long PROBE_INTERVAL_NANOS = 200_000_000;
-  static final long PROBE_TIMEOUT_NANOS = 600_000_000;
+  /** A probe's request_id is its send time in this unit, so that the answer has its round trip. */
+  private static final long PROBE_CLOCK_UNIT_NANOS = 10_000_000;
+
+  /** A larger request_id belongs to a call. */
+  private static final int MAX_PROBE_ID = (1 << Call.SEND_COUNT_BITS) - 1;
 
   /** Spaces the attempts to connect to a large cluster that is down: at most 1,000 a second. */
   private static final long CONNECT_NANOS_PER_MEMBER = 1_000_000;
-
-  static final long RECONNECT_TIMEOUT_NANOS = 5_000_000_000L;
 
   /**
    * Limits probes of unavailable nodes to 100 a second. Connecting to 1,000 nodes at once delays
@@ -35,7 +35,7 @@ final class FailureDetector {
   private final Router router;
   private final ClusterBinding binding;
   private final Outbox outbox;
-  private final Transport transport;
+  private final Consumer<Connection> failureListener;
   private String lastFailure = "no response";
 
   /** When the probes sent to unavailable nodes would have ended at SEARCH_PROBE_NANOS each. */
@@ -43,21 +43,29 @@ final class FailureDetector {
 
   private long mapRequestNanos;
 
-  FailureDetector(Router router, ClusterBinding binding, Outbox outbox, Transport transport) {
+  /** failureListener is given each connection that broke or was discarded. */
+  FailureDetector(
+      Router router, ClusterBinding binding, Outbox outbox, Consumer<Connection> failureListener) {
     this.router = router;
     this.binding = binding;
     this.outbox = outbox;
-    this.transport = transport;
+    this.failureListener = failureListener;
   }
 
   String getLastFailure() {
     return lastFailure;
   }
 
-  /** Makes node available once it has sent a map of this cluster, which goes to the router. */
-  void recordResponses(Node node, List<Response> responses, long nowNanos) {
+  /** Makes a node available once it has sent a map of this cluster, which goes to the router. */
+  void recordResponses(Connection connection, List<Response> responses, long nowNanos) {
+    connection.health.recordReply(responses.get(responses.size() - 1).getIsolated(), nowNanos);
+    if (!connection.isMain()) {
+      return;
+    }
+    Node node = connection.node;
     for (Response response : responses) {
       if (response.hasClusterMap()) {
+        recordRoundTrip(connection, response.getRequestId(), nowNanos);
         ClusterMap map = response.getClusterMap();
         node.verified =
             binding.recordClusterId(
@@ -65,100 +73,74 @@ final class FailureDetector {
         if (node.verified) {
           router.updateMap(map);
           binding.recordMap(router.getMap());
-          router.updateLeaders(response.getLeadersList());
+          router.updateLeaders(response.getLeadersList(), nowNanos);
         } else {
           lastFailure = node.endpoint + " belongs to the other cluster " + map.getClusterId();
         }
       }
     }
     binding.recordProbeEnd(node.endpoint);
-    node.available = node.verified;
     node.accessDenied = false;
-    node.silent = false;
-    node.lastResponseNanos = nowNanos;
-    node.downloadStartNanos = Long.MAX_VALUE;
-  }
-
-  /** Takes note that a part of a large response has arrived. A probe's answer queues behind it. */
-  void recordDownload(Node node, long nowNanos) {
-    node.available = node.verified;
-    node.silent = false;
-    node.lastResponseNanos = nowNanos;
-    node.downloadNanos = nowNanos;
-    // mutation client-download-bypass: delete statement
-    node.downloadStartNanos = Math.min(node.downloadStartNanos, nowNanos);
-  }
-
-  /** Checks the node of a large request, behind which a probe on the same connection may queue. */
-  void checkUpload(Node node, long nowNanos) {
-    if (node.silent
-        && nowNanos - node.silentSinceNanos >= PROBE_INTERVAL_NANOS / 2
-        && nowNanos >= node.nextUploadProbeNanos) {
-      node.nextUploadProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-      transport.sendSeparateProbe(node.endpoint);
+    if (!node.verified) {
+      connection.health.recordFailure(/* retryDelayNanos= */ 0, nowNanos);
     }
   }
 
-  void recordDisconnect(Node node, String cause, long nowNanos) {
+  void recordDisconnect(Connection connection, String cause, long nowNanos) {
+    Node node = connection.node;
     lastFailure = node.endpoint + ": " + cause;
-    binding.recordProbeEnd(node.endpoint);
-    // mutation client-delayed-batch-disconnect: delete statement
-    outbox.discardRequests(node);
-    node.accessDenied = false;
-    node.available = false;
-    node.verified = false;
-    node.silent = false;
-    node.nextProbeNanos =
-        Math.max(
-            node.nextProbeNanos, nowNanos + router.getMemberCount() * CONNECT_NANOS_PER_MEMBER);
-  }
-
-  /** Checks a node that has not answered the request that it was sent at sentNanos. */
-  void checkLiveness(Node node, long sentNanos, long nowNanos) {
-    if (nowNanos - Math.max(sentNanos, node.lastResponseNanos) < PROBE_INTERVAL_NANOS) {
-      return;
-    }
-    if (node.available && node.silent && nowNanos - node.silentSinceNanos >= PROBE_TIMEOUT_NANOS) {
-      node.available = false;
-      lastFailure = node.endpoint + " stopped responding";
-    }
-    sendProbe(node, nowNanos);
-  }
-
-  /** Asks node for its cluster map, unless that would exceed a rate limit. */
-  void sendProbe(Node node, long nowNanos) {
-    if (nowNanos < node.nextProbeNanos || (!node.available && !tryAcquireSearchProbe(nowNanos))) {
-      return;
-    }
-    node.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-    if (node.silent
-        && !node.available
-        && nowNanos - Math.max(node.silentSinceNanos, node.uploadNanos)
-            >= RECONNECT_TIMEOUT_NANOS) {
-      // The peer of a half-open connection never answers, even after it has restarted.
-      transport.disconnect(node.endpoint);
+    connection.health.recordFailure(router.getMemberCount() * CONNECT_NANOS_PER_MEMBER, nowNanos);
+    if (connection.isMain()) {
+      binding.recordProbeEnd(node.endpoint);
+      // mutation client-delayed-batch-disconnect: delete statement
       outbox.discardRequests(node);
+      node.accessDenied = false;
       node.verified = false;
-      node.silent = false;
     }
-    if (!node.silent) {
-      node.silent = true;
-      node.silentSinceNanos = nowNanos;
+    failureListener.accept(connection);
+  }
+
+  /** Checks a connection that has been needed since waitStartNanos. */
+  void checkConnection(Connection connection, long waitStartNanos, long nowNanos) {
+    EndpointHealth health = connection.health;
+    boolean wasResponding = health.isResponding();
+    Action action = health.pollAction(waitStartNanos, nowNanos);
+    if (wasResponding && !health.isResponding()) {
+      lastFailure = connection.node.endpoint + " stopped responding";
     }
-    requestMap(node);
+    if (action == Action.RECONNECT) {
+      replaceConnection(connection, "stopped responding", nowNanos);
+    } else if (isDegradedProxy(connection, nowNanos)) {
+      // mutation client-degraded-proxy: delete statement
+      replaceConnection(connection, "its node does not reach the timestamp oracle", nowNanos);
+    } else if (action == Action.PROBE) {
+      sendProbe(connection, nowNanos);
+    }
+  }
+
+  /** Checks a node for which no particular call waits. */
+  void checkNode(Node node, long nowNanos) {
+    checkConnection(node.main, nowNanos - EndpointHealth.PROBE_INTERVAL_NANOS, nowNanos);
+  }
+
+  /** Asks node for its cluster map, unless it has just been asked. */
+  void fetchMap(Node node, long nowNanos) {
+    if (node.main.health.canProbe(nowNanos)) {
+      sendProbe(node.main, nowNanos);
+    }
   }
 
   /** Probes the endpoints for which the binding waits. */
   void sendBindingProbes(long nowNanos) {
     List<String> blockingEndpoints = binding.getBlockingEndpoints();
-    blockingEndpoints.forEach(endpoint -> sendProbe(router.getNode(endpoint), nowNanos));
+    blockingEndpoints.forEach(endpoint -> checkNode(router.getNode(endpoint), nowNanos));
     probeUncheckedEndpoint(nowNanos);
     if (blockingEndpoints.isEmpty()) {
       return;
     }
     Node member = router.chooseNodeForRoute(null, null);
     if (member != null) {
-      sendProbe(member, nowNanos); // A newer map may list blockingEndpoints.
+      checkNode(member, nowNanos); // A newer map may list blockingEndpoints.
     }
   }
 
@@ -170,7 +152,7 @@ final class FailureDetector {
   void refreshMap(Node node, long nowNanos) {
     if (nowNanos - mapRequestNanos >= MAP_REFRESH_INTERVAL_NANOS) {
       mapRequestNanos = nowNanos;
-      requestMap(node);
+      requestMap(node.main, nowNanos);
       probeUncheckedEndpoint(nowNanos);
     }
   }
@@ -181,7 +163,7 @@ final class FailureDetector {
       router.resetSearch();
       Node node = router.chooseNodeForRoute(null, null);
       if (node != null) {
-        checkLiveness(node, mapRequestNanos, nowNanos);
+        checkNode(node, nowNanos);
       }
       router.resetSearch();
     }
@@ -190,15 +172,53 @@ final class FailureDetector {
   private void probeUncheckedEndpoint(long nowNanos) {
     String uncheckedEndpoint = binding.chooseUncheckedEndpoint();
     if (uncheckedEndpoint != null) {
-      sendProbe(router.getNode(uncheckedEndpoint), nowNanos);
+      checkNode(router.getNode(uncheckedEndpoint), nowNanos);
     }
   }
 
-  private void requestMap(Node node) {
-    // The request_id of 0 belongs to no call.
-    var mapRequest = ClusterMapRequest.newBuilder().setKnownVersion(router.getMapVersion());
-    outbox.addRequest(
-        node, Request.newBuilder().setGetClusterMap(mapRequest).build().toByteString());
+  /** An endpoint that is no member's address may be a load balancer, which has other nodes. */
+  private boolean isDegradedProxy(Connection connection, long nowNanos) {
+    return connection.health.getState() == EndpointHealth.State.DEGRADED
+        && nowNanos - connection.health.getStateStartNanos()
+            >= EndpointHealth.RECONNECT_TIMEOUT_NANOS
+        && !router.isMember(connection.node);
+  }
+
+  private void replaceConnection(Connection connection, String cause, long nowNanos) {
+    outbox.disconnect(connection);
+    recordDisconnect(connection, cause, nowNanos);
+    if (connection.isMain()) {
+      sendProbe(connection, nowNanos);
+    }
+  }
+
+  private void sendProbe(Connection connection, long nowNanos) {
+    if (connection.node.isAvailable() || tryAcquireSearchProbe(nowNanos)) {
+      connection.health.recordProbe(nowNanos);
+      requestMap(connection, nowNanos);
+    }
+  }
+
+  private void requestMap(Connection connection, long nowNanos) {
+    Request request =
+        Request.newBuilder()
+            .setRequestId(createProbeId(nowNanos))
+            .setGetClusterMap(
+                ClusterMapRequest.newBuilder().setKnownVersion(router.getMapVersion()))
+            .build();
+    outbox.addRequest(connection, request.toByteString(), /* callNumber= */ 0);
+  }
+
+  private static void recordRoundTrip(Connection connection, long requestId, long nowNanos) {
+    if (requestId > 0 && requestId <= MAX_PROBE_ID) {
+      connection.health.recordRoundTrip(
+          PROBE_CLOCK_UNIT_NANOS
+              * Math.floorMod(createProbeId(nowNanos) - requestId, MAX_PROBE_ID));
+    }
+  }
+
+  private static long createProbeId(long nowNanos) {
+    return 1 + Math.floorMod(nowNanos / PROBE_CLOCK_UNIT_NANOS, MAX_PROBE_ID);
   }
 
   private boolean tryAcquireSearchProbe(long nowNanos) {

@@ -2,18 +2,12 @@ package io.cedarleaf.tx.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.FutureCallback;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.UnknownFieldSet;
 import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
-import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
-import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -29,7 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One ExecuteStream call per node. Network threads hand over whole batches to the scheduler. */
@@ -61,20 +55,22 @@ final class GrpcTransport implements Transport {
   /** A message that takes longer than this to arrive is reported in parts, at this interval. */
   private static final long PROGRESS_INTERVAL_NANOS = 50_000_000;
 
-  private static final long SEPARATE_PROBE_TIMEOUT_SECONDS = 5;
+  /** A node withholds a larger result on a main connection. This takes 0.1 s at 20 Mbit/s. */
+  private static final int MAX_MAIN_RESULT_BYTES = 256 << 10;
 
-  /** No map is newer, so the answer is small. */
-  private static final Request SEPARATE_PROBE =
-      Request.newBuilder()
-          .setGetClusterMap(ClusterMapRequest.newBuilder().setKnownVersion(Long.MAX_VALUE))
-          .build();
+  private static final Metadata.Key<String> MAX_RESULT_BYTES =
+      Metadata.Key.of(Headers.MAX_RESULT_BYTES, Metadata.ASCII_STRING_MARSHALLER);
 
   private static final Metadata.Key<String> UPLOAD_PROGRESS =
       Metadata.Key.of(Headers.UPLOAD_PROGRESS, Metadata.ASCII_STRING_MARSHALLER);
 
   private final Scheduler scheduler;
   private final Credentials credentials;
-  private final Map<String, Connection> connections = new LinkedHashMap<>();
+
+  /** Null unless this transport carries the large messages. */
+  private final @Nullable Supplier<String> transferClusterId;
+
+  private final Map<String, NodeStream> connections = new LinkedHashMap<>();
 
   private long totalQueuedBytes;
 
@@ -82,7 +78,13 @@ final class GrpcTransport implements Transport {
   private Listener listener;
 
   GrpcTransport(Scheduler scheduler, Credentials credentials) {
+    this(scheduler, credentials, null);
+  }
+
+  private GrpcTransport(
+      Scheduler scheduler, Credentials credentials, @Nullable Supplier<String> transferClusterId) {
     this.scheduler = scheduler;
+    this.transferClusterId = transferClusterId;
     this.credentials = credentials;
   }
 
@@ -127,10 +129,10 @@ final class GrpcTransport implements Transport {
 
   @Override
   public void sendSerialized(String endpoint, List<SerializedRequest> requests) {
-    Connection connection = connections.get(endpoint);
+    NodeStream connection = connections.get(endpoint);
     if (connection == null) {
       try {
-        connection = new Connection(endpoint);
+        connection = new NodeStream(endpoint);
       } catch (Throwable exception) {
         // The application's suppliers of credentials can throw anything.
         scheduler.schedule(
@@ -141,6 +143,12 @@ final class GrpcTransport implements Transport {
       connections.put(endpoint, connection);
       var headers = new Metadata();
       headers.put(UPLOAD_PROGRESS, "true");
+      if (transferClusterId == null) {
+        headers.put(MAX_RESULT_BYTES, Integer.toString(MAX_MAIN_RESULT_BYTES));
+      } else {
+        // mutation client-transfer-cluster: delete statement
+        headers.put(ClusterIdHeader.KEY, transferClusterId.get());
+      }
       connection.call.start(connection, headers);
       connection.call.request(MAX_PENDING_BATCH_COUNT);
     }
@@ -148,20 +156,16 @@ final class GrpcTransport implements Transport {
   }
 
   @Override
-  public void sendSeparateProbe(String endpoint) {
-    Connection connection = connections.get(endpoint);
-    if (connection != null) {
-      connection.sendSeparateProbe();
-    }
+  public Transport createTransferTransport(Supplier<String> clusterIdSupplier) {
+    return new GrpcTransport(scheduler, credentials, clusterIdSupplier);
   }
 
   @Override
   public void disconnect(String endpoint) {
-    Connection connection = connections.remove(endpoint);
+    NodeStream connection = connections.remove(endpoint);
     if (connection != null) {
       totalQueuedBytes -= connection.queuedBytes;
       connection.channel.shutdownNow();
-      connection.closeProbeChannel();
     }
   }
 
@@ -171,7 +175,7 @@ final class GrpcTransport implements Transport {
   }
 
   /** Has a channel of its own, so that gRPC's reconnection backoff never delays its successor. */
-  private final class Connection extends ClientCall.Listener<ResponseBatch> {
+  private final class NodeStream extends ClientCall.Listener<ResponseBatch> {
     private final String endpoint;
     private final ManagedChannel channel;
     private final ClientCall<RequestBatch, ResponseBatch> call;
@@ -179,10 +183,7 @@ final class GrpcTransport implements Transport {
     private long queuedBytes;
     private long receivedCount;
 
-    /** Open from a separate probe until the next response on channel. */
-    private @Nullable ManagedChannel probeChannel;
-
-    Connection(String endpoint) {
+    NodeStream(String endpoint) {
       this.endpoint = endpoint;
       channel = createChannel(endpoint, credentials);
       var tracerFactory =
@@ -213,41 +214,8 @@ final class GrpcTransport implements Transport {
         long nowNanos = System.nanoTime();
         if (nowNanos - nextReportNanos >= 0) {
           nextReportNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
-          scheduleIfCurrent(() -> listener.onPartialResponse(endpoint));
+          scheduleIfCurrent(() -> listener.onProgress(endpoint));
         }
-      }
-    }
-
-    private void sendSeparateProbe() {
-      if (probeChannel == null) {
-        try {
-          probeChannel = createChannel(endpoint, credentials);
-        } catch (Throwable exception) {
-          return; // The credentials are unreadable at present, so the probe goes unanswered.
-        }
-      }
-      ListenableFuture<Response> answer =
-          CedartxGrpc.newFutureStub(probeChannel)
-              .withDeadlineAfter(SEPARATE_PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-              .execute(SEPARATE_PROBE);
-      Futures.addCallback(
-          answer,
-          new FutureCallback<Response>() {
-            @Override
-            public void onSuccess(@Nullable Response response) {
-              scheduleIfCurrent(() -> listener.onSeparateProbeAnswer(endpoint));
-            }
-
-            @Override
-            public void onFailure(Throwable failure) {}
-          },
-          MoreExecutors.directExecutor());
-    }
-
-    private void closeProbeChannel() {
-      if (probeChannel != null) {
-        probeChannel.shutdownNow();
-        probeChannel = null;
       }
     }
 
@@ -259,9 +227,8 @@ final class GrpcTransport implements Transport {
               call.request(RENEWAL_BATCH_COUNT);
             }
             if (batch.getResponsesCount() == 0) {
-              listener.onUploadProgress(endpoint);
+              listener.onProgress(endpoint);
             } else {
-              closeProbeChannel();
               listener.onResponses(endpoint, batch.getResponsesList());
             }
           });

@@ -7,8 +7,11 @@ import java.util.List;
 /** What the client knows about one endpoint. */
 final class Node {
   final String endpoint;
+  final Connection main = new Connection(this, Connection.Kind.MAIN);
+  private final Connection upload = new Connection(this, Connection.Kind.UPLOAD);
+  private final Connection download = new Connection(this, Connection.Kind.DOWNLOAD);
 
-  /** Requests to send at the end of the current scheduler task. */
+  /** Requests to send on main at the end of the current scheduler task. */
   final List<SerializedRequest> unsentRequests = new ArrayList<>();
 
   /** The node's ID, once a cluster map has listed it. */
@@ -25,62 +28,34 @@ final class Node {
   /** Whether the node has shown that it belongs to the cluster. */
   boolean verified;
 
-  /** Whether the node has answered since it last failed. Only then does it receive calls. */
-  boolean available;
-
-  /** Whether a probe has been sent, at silentSinceNanos, with no response of any kind since. */
-  boolean silent;
-
   /** Whether the last connection failed because of the credentials. */
   boolean accessDenied;
-
-  /** Whether a call has been sent to the node since its last connection broke. */
-  boolean hasCalls;
 
   private final OverloadWindow window = new OverloadWindow();
 
   /** A node at its staging limit refuses stagings, and still serves all other calls. */
   private final OverloadWindow stagingWindow = new OverloadWindow();
 
-  /** Set if a call has waited here while the node served none. It then forwards no new call. */
-  boolean stalled;
-
-  /** When stalled was set, or the connection was last replaced because of it. */
-  long stalledSinceNanos;
-
-  long lastServedNanos;
-  long nextStallQueryNanos;
-
-  /** When a part of a slowly arriving response last came. */
-  long downloadNanos;
-
-  /** When the first part of the arriving response came, or Long.MAX_VALUE if none is arriving. */
-  long downloadStartNanos = Long.MAX_VALUE;
-
-  /** When a read or scan was last seen waiting here. A download is then presumed to be for one. */
-  long pendingReadNanos;
-
-  /** When the node last answered a separate probe, while its main connection was silent. */
-  long separateProbeNanos;
-
-  /** When the node last reported that a slowly arriving request has advanced. */
-  long uploadNanos;
-
-  /** When the first call after lastResponseNanos was sent. That call may have timed out since. */
-  long firstUnansweredSendNanos;
-
-  long nextUploadProbeNanos;
-  long silentSinceNanos;
-  long nextProbeNanos;
-  long lastResponseNanos;
-
   Node(String endpoint) {
     this.endpoint = endpoint;
   }
 
-  /** Returns whether the answer to a new call would queue behind a long download. */
-  boolean isBlockedByDownload() {
-    return downloadNanos - Route.STALL_NANOS >= downloadStartNanos;
+  Connection getConnection(Connection.Kind kind) {
+    return switch (kind) {
+      case MAIN -> main;
+      case UPLOAD -> upload;
+      case DOWNLOAD -> download;
+    };
+  }
+
+  /** Returns whether the node may receive calls. */
+  boolean isAvailable() {
+    return verified && main.health.isResponding();
+  }
+
+  /** Returns whether the node is available, and reports no fault. */
+  boolean isServing() {
+    return verified && main.isServing();
   }
 
   OverloadWindow getWindow(Call call) {

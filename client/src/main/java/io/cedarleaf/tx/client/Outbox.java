@@ -1,9 +1,15 @@
 package io.cedarleaf.tx.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.client.Transport.SerializedRequest;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Collects the serialized requests of one scheduler task into one batch for each node. For a node
@@ -14,23 +20,43 @@ final class Outbox {
   private static final long TIMER_SLACK_NANOS = 500_000;
 
   private final ClientEnvironment environment;
+  private final Map<Connection.Kind, Transport> transports = new EnumMap<>(Connection.Kind.class);
   private final List<Node> nodesToFlush = new ArrayList<>();
   private boolean timerScheduled;
 
-  Outbox(ClientEnvironment environment) {
+  Outbox(ClientEnvironment environment, Supplier<String> clusterIdSupplier) {
     this.environment = environment;
+    transports.put(Connection.Kind.MAIN, environment.transport());
+    for (Connection.Kind kind : List.of(Connection.Kind.UPLOAD, Connection.Kind.DOWNLOAD)) {
+      Transport transport = environment.transport().createTransferTransport(clusterIdSupplier);
+      if (transport != null) {
+        transports.put(kind, transport);
+      }
+    }
   }
 
-  /** Adds a request that belongs to no call. */
-  void addRequest(Node node, ByteString request) {
-    addRequest(node, request, 0);
+  void startTransports(Function<Connection.Kind, Transport.Listener> listenerFactory) {
+    transports.forEach((kind, transport) -> transport.start(listenerFactory.apply(kind)));
   }
 
-  void addRequest(Node node, ByteString request, long callNumber) {
+  Connection chooseConnection(Node node, Call call) {
+    return transports.containsKey(call.connectionKind)
+        ? node.getConnection(call.connectionKind)
+        : node.main;
+  }
+
+  /** callNumber is 0 if request belongs to no call. Only a main connection has batches. */
+  void addRequest(Connection connection, ByteString request, long callNumber) {
+    Node node = connection.node;
+    var serialized = new SerializedRequest(request, callNumber);
+    if (!connection.isMain()) {
+      getTransport(connection).sendSerialized(node.endpoint, List.of(serialized));
+      return;
+    }
     if (node.unsentRequests.isEmpty()) {
       nodesToFlush.add(node);
     }
-    node.unsentRequests.add(new SerializedRequest(request, callNumber));
+    node.unsentRequests.add(serialized);
   }
 
   /** Sends the batches that are due, and schedules the others. */
@@ -64,6 +90,21 @@ final class Outbox {
   void discardRequests(Node node) {
     node.unsentRequests.clear();
     nodesToFlush.remove(node);
+  }
+
+  /** Discards connection without telling the listener. */
+  void disconnect(Connection connection) {
+    getTransport(connection).disconnect(connection.node.endpoint);
+  }
+
+  /** Drops the unsent requests, and discards all connections. */
+  void close() {
+    clear();
+    transports.values().forEach(Transport::close);
+  }
+
+  private Transport getTransport(Connection connection) {
+    return requireNonNull(transports.get(connection.kind));
   }
 
   private void runTimer() {

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.client;
 
-import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.NodeGrid;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
@@ -9,15 +8,14 @@ import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.FeedRequests;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +27,6 @@ final class Router {
   private final Map<Integer, Node> nodesById = new TreeMap<>();
   private final List<Node> configuredNodes;
   private final Consumer<Node> prober;
-  private final BiConsumer<Node, Route> stallProber;
   private ClusterMap map = ClusterMap.getDefaultInstance();
 
   private final List<Route> routes = new ArrayList<>();
@@ -43,18 +40,13 @@ final class Router {
   /** Set when a search found no available node, so that a backlog does not repeat it per call. */
   private boolean exhausted;
 
-  /**
-   * prober is given each unavailable node that would otherwise have been chosen, and stallProber
-   * each stalled one.
-   */
-  Router(
-      List<String> endpoints,
-      Consumer<Node> prober,
-      BiConsumer<Node, Route> stallProber,
-      RandomGenerator random) {
+  /** The same for a search for a serving node. */
+  private boolean hasNoServingNode;
+
+  /** prober is given each node that would have been chosen if it were serving. */
+  Router(List<String> endpoints, Consumer<Node> prober, RandomGenerator random) {
     rowSelector = random.nextInt(Integer.MAX_VALUE);
     this.prober = prober;
-    this.stallProber = stallProber;
     configuredNodes = endpoints.stream().map(this::getNode).toList();
   }
 
@@ -67,7 +59,7 @@ final class Router {
   }
 
   boolean hasAvailableNode() {
-    return nodesByEndpoint.values().stream().anyMatch(node -> node.available);
+    return nodesByEndpoint.values().stream().anyMatch(Node::isAvailable);
   }
 
   int getEndpointCount() {
@@ -88,6 +80,7 @@ final class Router {
   boolean resetSearch() {
     boolean wasExhausted = exhausted;
     exhausted = false;
+    hasNoServingNode = false;
     return wasExhausted;
   }
 
@@ -122,7 +115,7 @@ final class Router {
       }
       members = List.copyOf(nodesById.values());
       while (routes.size() < map.getShardsCount()) {
-        routes.add(new Route(routes.size()));
+        routes.add(new Route());
       }
       for (int shard = 0; shard < map.getShardsCount(); shard++) {
         routes
@@ -137,27 +130,30 @@ final class Router {
   }
 
   /** Returns false if the map does not list the leader as a replica, and is therefore stale. */
-  boolean applyHint(LeaderHint hint) {
+  boolean applyHint(LeaderHint hint, long nowNanos) {
     Node leader = nodesById.get(hint.getNodeId());
     if (leader == null || hint.getShard() < 0 || hint.getShard() >= routes.size()) {
       return false;
     }
     Route route = routes.get(hint.getShard());
     boolean listed = route.replicas.contains(leader);
-    route.setLeader(leader);
+    if (route.setLeader(leader)) {
+      route.leaderChangeNanos = nowNanos;
+    }
     return listed;
   }
 
   /** Adopts those of the leaders that came with a cluster map which are newer than the last. */
-  void updateLeaders(List<LeaderHint> leaders) {
+  void updateLeaders(List<LeaderHint> leaders, long nowNanos) {
     for (LeaderHint hint : leaders) {
       Node leader = nodesById.get(hint.getNodeId());
       if (leader != null && hint.getShard() >= 0 && hint.getShard() < routes.size()) {
         Route route = routes.get(hint.getShard());
         if (hint.getTerm() > route.term && route.replicas.contains(leader)) {
           route.term = hint.getTerm();
+          route.leaderChangeNanos = nowNanos;
           // Otherwise the next call would skip the leader for its predecessor, which may be down.
-          if (!leader.available && route.replicas.stream().anyMatch(node -> node.available)) {
+          if (!leader.isAvailable() && route.replicas.stream().anyMatch(Node::isAvailable)) {
             prober.accept(leader);
           }
           route.setLeader(leader);
@@ -176,98 +172,44 @@ final class Router {
   /** Returns the node for the first send of call, or null if there is none. */
   @Nullable Node chooseFirstNode(Call call, long nowNanos) {
     Route route = getRoute(call);
-    // mutation client-alias-leader: delete `&& isMember(route.replicas.get(0))`
     if (route != null
         && !route.replicas.isEmpty()
-        // The presumed leader may be a configured alias, which has no node ID and so no column.
-        && isMember(route.replicas.get(0))
         && entryPolicy.usesRow(route.replicas.get(0), nowNanos)) {
       int leaderId = route.replicas.get(0).id;
       // Only full rows have a node in every column.
       int row = rowSelector % Math.max(1, grid.getNodeCount() / grid.getColumnCount());
       Node entry = nodesById.get(grid.getNodeId(row, grid.getColumn(leaderId)));
-      if (entry != null && !entry.available) {
+      if (entry != null && entry.isServing()) {
+        return entry;
+      }
+      if (entry != null) {
         prober.accept(entry);
-      } else if (entry != null && !entry.stalled) {
-        return bypassDownload(entry, call, null);
-      } else if (entry != null) {
-        stallProber.accept(entry, route);
       }
     }
     return chooseNode(call, null);
   }
 
-  /**
-   * Checks node, at which call waits. A node that is cut off from its peers still answers probes.
-   * Returns whether call shows that node is stalled.
-   */
-  boolean checkStall(Call call, Node node, long nowNanos) {
-    long limitNanos = Math.min(Route.STALL_NANOS, call.timeoutNanos / 2);
-    boolean stalled =
-        call.getWaitedNanos(nowNanos) >= limitNanos
-            && nowNanos - node.lastServedNanos >= limitNanos;
-    if (stalled && !node.stalled) {
-      node.stalled = true;
-      node.stalledSinceNanos = nowNanos;
-    }
-    return stalled;
-  }
-
   /** Takes note that node served call, by forwarding it if hasHint is set. */
-  void recordServed(Call call, Node node, boolean hasHint, long nowNanos) {
+  void recordServed(Call call, Node node, boolean hasHint) {
     Route route = getRoute(call);
     if (route == null) {
       return;
     }
-    route.recordServed(node, nowNanos);
-    // The presumed leader may be cut off from its peers; it would still answer probes.
-    // One that has disconnected returns as a new process, too slow to forward the calls of all its
+    // A leader that has disconnected returns as a new process, too slow to forward the calls of all
+    // its
     // shards.
     if (!hasHint
         && route.replicas.contains(node)
-        && (route.replicas.get(0).available
+        && (route.replicas.get(0).isAvailable()
             ? call.sendCount > 1
             : !route.replicas.get(0).verified)) {
       route.setLeader(node);
     }
   }
 
-  /** Handles the response from node to a request of {@link Route#startLeaderQuery}. */
-  void recordLeaderQuery(Response response, Node node, long nowNanos) {
-    long shard = response.getRequestId() - 1;
-    if (shard >= 0 && shard < routes.size() && response.hasOutcome()) {
-      Route route = routes.get((int) shard);
-      route.recordServed(node, nowNanos);
-      if (!response.hasLeaderHint()) {
-        route.setLeader(node);
-      }
-    }
-  }
-
   /** Returns the best available node other than excluded, or null if there is none. */
   @Nullable Node chooseNode(Call call, @Nullable Node excluded) {
-    Node node = chooseNodeForRoute(getRoute(call), excluded);
-    return node == null ? null : bypassDownload(node, call, excluded);
-  }
-
-  /**
-   * Returns node, or another available one if only node is blocked by a download. A call whose
-   * response may be large stays at node: concurrent downloads on one slow link could all time out.
-   */
-  Node bypassDownload(Node node, Call call, @Nullable Node excluded) {
-    // mutation client-download-reads: delete `call.hasSmallResponse() &&`
-    if (call.hasSmallResponse() && node.isBlockedByDownload()) {
-      Route route = getRoute(call);
-      for (Node other :
-          Iterables.concat(route == null ? List.<Node>of() : route.replicas, configuredNodes)) {
-        if (!other.available) {
-          prober.accept(other);
-        } else if (!other.equals(excluded) && !other.stalled && !other.isBlockedByDownload()) {
-          return other;
-        }
-      }
-    }
-    return node;
+    return chooseNodeForRoute(getRoute(call), excluded);
   }
 
   /** Like chooseNode. Without a route, any node will do. */
@@ -275,43 +217,43 @@ final class Router {
     if (exhausted) {
       return null;
     }
-    Node node = route == null ? null : findAvailable(route.replicas, 0, excluded, prober);
+    List<Node> replicas = route == null ? List.of() : route.replicas;
+    Node node = findNode(replicas, 0, Node::isServing, excluded, prober);
+    if (node != null) {
+      return node;
+    }
+    rotation = (rotation + 1) & Integer.MAX_VALUE;
+    node = hasNoServingNode ? null : findForwarder(Node::isServing, excluded);
+    if (node != null) {
+      return node;
+    }
+    hasNoServingNode |= excluded == null || !excluded.isServing();
+    node = findNode(replicas, 0, Node::isAvailable, excluded, prober);
     if (node == null) {
-      rotation = (rotation + 1) & Integer.MAX_VALUE;
-      node = findAvailable(configuredNodes, rotation, excluded, prober);
-      if (node != null && node.stalled && route != null) {
-        node = replaceStalledEndpoint(node, route, excluded);
-      }
+      node = findForwarder(Node::isAvailable, excluded);
     }
     if (node == null) {
-      // Any member can forward the call, so the others need a probe only if none is available.
-      node = findAvailable(members, rotation, excluded, unused -> {});
+      node = findNode(members, rotation, Node::isAvailable, excluded, prober);
     }
-    if (node == null) {
-      node = findAvailable(members, rotation, excluded, prober);
-    }
-    exhausted = node == null && (excluded == null || !excluded.available);
+    exhausted = node == null && (excluded == null || !excluded.isAvailable());
     return node;
   }
 
-  /** Returns a configured endpoint that still serves, or stalledNode if there is none. */
-  private Node replaceStalledEndpoint(Node stalledNode, Route route, @Nullable Node excluded) {
-    List<Node> candidates =
-        configuredNodes.stream()
-            .filter(node -> node.available && !node.stalled && !node.equals(excluded))
-            .toList();
-    if (candidates.isEmpty()) {
-      return stalledNode;
-    }
-    stallProber.accept(stalledNode, route);
-    return candidates.get(rotation % candidates.size());
+  private @Nullable Node findForwarder(Predicate<Node> filter, @Nullable Node excluded) {
+    Node node = findNode(configuredNodes, rotation, filter, excluded, prober);
+    // Any member can forward the call, so the others need a probe only if none is available.
+    return node != null ? node : findNode(members, rotation, filter, excluded, unused -> {});
   }
 
-  private static @Nullable Node findAvailable(
-      List<Node> nodes, long startIndex, @Nullable Node excluded, Consumer<Node> prober) {
+  private static @Nullable Node findNode(
+      List<Node> nodes,
+      long startIndex,
+      Predicate<Node> filter,
+      @Nullable Node excluded,
+      Consumer<Node> prober) {
     for (int offset = 0; offset < nodes.size(); offset++) {
       Node node = nodes.get((int) ((startIndex + offset) % nodes.size()));
-      if (!node.available) {
+      if (!filter.test(node)) {
         prober.accept(node);
       } else if (!node.equals(excluded)) {
         return node;

@@ -7,6 +7,8 @@ import io.cedarleaf.tx.api.proto.Response;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries requests to nodes, which are named by HOST:PORT. All methods, and those of the listener,
@@ -25,14 +27,8 @@ public interface Transport {
       return false;
     }
 
-    /** A part of a message has arrived whose transfer is slow. */
-    default void onPartialResponse(String endpoint) {}
-
-    /** The node has reported that it is receiving a message whose transfer is slow. */
-    default void onUploadProgress(String endpoint) {}
-
-    /** The node has answered {@link Transport#sendSeparateProbe}. */
-    default void onSeparateProbeAnswer(String endpoint) {}
+    /** A part of a slowly transferred message has arrived, here or at the node. */
+    default void onProgress(String endpoint) {}
 
     /** The connection broke or could not be made. Requests sent on it may still take effect. */
     void onDisconnected(String endpoint, String cause);
@@ -64,8 +60,13 @@ public interface Transport {
     send(endpoint, parsedRequests);
   }
 
-  /** Asks whether the node runs, on a path that does not queue behind the requests sent so far. */
-  default void sendSeparateProbe(String endpoint) {}
+  /**
+   * Returns a transport with other connections, for large messages, or null if this one carries
+   * them too. Only a node of the cluster that clusterIdSupplier names may execute its requests.
+   */
+  default @Nullable Transport createTransferTransport(Supplier<String> clusterIdSupplier) {
+    return null;
+  }
 
   /** Discards the connection to endpoint, if any, without telling the listener. */
   default void disconnect(String endpoint) {}

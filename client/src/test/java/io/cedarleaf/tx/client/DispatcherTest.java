@@ -7,25 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.LeaderHint;
-import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.client.FakeCluster.Send;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -148,19 +145,50 @@ class DispatcherTest {
   }
 
   @Test
-  void movesCallsFromNodeThatAnswersOnlyProbesOnceAnotherLeads() {
+  void movesCallsFromAnIsolatedNode() {
     var client = cluster.createConnectedClient();
     cluster.handler = request -> cluster.sends.size() > 1_000 ? COMMITTED : null;
-    cluster.answersLeaderQueries = true;
-    var commits = new ArrayList<CompletableFuture<Outcome>>();
-    for (int index = 0; index < 1_000; index++) {
-      commits.add(client.commit(ID, STEPS));
-    }
-    cluster.advanceMillis(600);
+    var commits = startCommits(client, 1_000);
+    cluster.advanceMillis(300);
+    cluster.isolatedEndpoints.add("n:0");
+    cluster.advanceMillis(300);
     assertThat(cluster.sends).hasSize(1_000);
     cluster.advanceMillis(200);
     assertThat(commits).allMatch(CompletableFuture::isDone);
     assertThat(cluster.sends).hasSize(2_000);
+  }
+
+  @Test
+  void resendsNothingWhileTheOracleFailsOver() {
+    startCommits(cluster.createConnectedClient(), 1_000);
+    for (String endpoint : List.of("n:0", "n:1", "n:2", "seed:1")) {
+      cluster.isolatedEndpoints.add(endpoint);
+      cluster.advanceMillis(50);
+    }
+    cluster.advanceMillis(1_000);
+    for (String endpoint : List.of("seed:1", "n:2", "n:1", "n:0")) {
+      cluster.isolatedEndpoints.remove(endpoint);
+      cluster.advanceMillis(50);
+    }
+    cluster.advanceMillis(1_000);
+    assertThat(cluster.sends).hasSize(1_000);
+  }
+
+  @Test
+  void movesStalledCallsOnceAnotherNodeLeads() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> cluster.sends.size() > 1_000 ? COMMITTED : null;
+    var commits = startCommits(client, 1_000);
+    cluster.advanceMillis(300);
+    var leader = LeaderHint.newBuilder().setNodeId(2).setTerm(2);
+    cluster.mapResponse = cluster.mapResponse.toBuilder().addLeaders(leader).build();
+    cluster.advanceMillis(500);
+    assertThat(commits).allMatch(CompletableFuture::isDone);
+    assertThat(cluster.sends).filteredOn(send -> send.endpoint().equals("n:2")).hasSize(1_000);
+  }
+
+  private static List<CompletableFuture<Outcome>> startCommits(CedartxClient client, int count) {
+    return Stream.generate(() -> client.commit(ID, STEPS)).limit(count).toList();
   }
 
   @Test
@@ -217,233 +245,12 @@ class DispatcherTest {
     cluster.silentEndpoints.add("n:0");
     for (int count = 0; count < 80; count++) {
       cluster.advanceMillis(100);
-      cluster.listener.onPartialResponse("n:0");
+      cluster.listener.onProgress("n:0");
     }
     assertThat(cluster.sends).hasSize(1);
 
     cluster.handler = request -> COMMITTED;
     cluster.advanceMillis(1_000);
-    assertThat(commit).isCompleted();
-  }
-
-  @Test
-  @DetectsMutation(
-      name = "client-download-bypass",
-      rule = "Calls bypass a node whose stream a long download blocks.")
-  void servesOtherCallsThroughAnotherNodeDuringALongDownload() {
-    var client = cluster.createConnectedClient();
-    cluster.silentEndpoints.add("n:0");
-    cluster.handler = request -> COMMITTED;
-    var commits = new ArrayList<CompletableFuture<Outcome>>();
-    for (int index = 0; index < 50; index++) {
-      if (index < 2) {
-        assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
-      }
-      cluster.advanceMillis(50);
-      cluster.listener.onPartialResponse("n:0");
-      cluster.advanceMillis(25);
-      commits.add(client.commit(ID, STEPS));
-      cluster.advanceMillis(25);
-    }
-    assertThat(commits).allSatisfy(commit -> assertThat(commit).isCompleted());
-    assertThat(cluster.sends).filteredOn(send -> send.request().hasRead()).hasSize(2);
-    assertThat(cluster.sends).filteredOn(send -> send.request().hasCommit()).hasSize(55);
-
-    cluster.silentEndpoints.clear();
-    cluster.listener.onResponses("n:0", List.of(cluster.mapResponse));
-    cluster.handler =
-        request ->
-            COMMITTED.toBuilder().setLeaderHint(LeaderHint.newBuilder().setNodeId(0)).build();
-    assertThat(sendCommits(client)).endsWith("n:0");
-  }
-
-  @Test
-  @DetectsMutation(
-      name = "client-download-earlier-commit",
-      rule = "A commit bypasses a read's download that began after its send.")
-  void resendsACommitThatWasSentBeforeTheDownloadOfAReadBegan() {
-    var client = cluster.createConnectedClient();
-    cluster.silentEndpoints.add("n:0");
-    cluster.handler = request -> COMMITTED;
-    var commit = client.commit(ID, STEPS);
-    assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
-    for (int index = 0; index < 10; index++) {
-      cluster.advanceMillis(100);
-      cluster.listener.onPartialResponse("n:0");
-    }
-    assertThat(commit).isCompleted();
-    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:0", "n:0", "n:1");
-  }
-
-  /** Concurrent downloads would share one slow link, and could all exceed their timeouts. */
-  @Test
-  @DetectsMutation(
-      name = "client-download-reads",
-      rule = "A call whose response may be large does not bypass a download.")
-  void keepsReadsOnTheConnectionOfALongDownload() {
-    var client = cluster.createConnectedClient();
-    cluster.silentEndpoints.add("n:0");
-    for (int index = 0; index < 3; index++) {
-      assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
-      advanceDownload(1_000);
-    }
-    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:0", "n:0", "n:0");
-  }
-
-  @Test
-  void servesASmallReadDuringALongDownload() {
-    var client = cluster.createConnectedClient();
-    cluster.silentEndpoints.add("n:0");
-    assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
-    advanceDownload(1_000);
-    cluster.handler =
-        request -> Response.newBuilder().setReadResult(ReadResult.getDefaultInstance()).build();
-    var read = client.read(List.of(Steps.key("note/2", "a")));
-    advanceDownload(5_000);
-    KnownBug.expectFailure("H81", "Incomplete", () -> assertThat(read).isDone());
-  }
-
-  @Test
-  void servesALargeCommitThatWasSentEarlyInALongDownload() {
-    var client = cluster.createConnectedClient();
-    cluster.silentEndpoints.add("n:0");
-    cluster.handler = request -> COMMITTED;
-    assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
-    advanceDownload(200);
-    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[4 << 10])));
-    var earlyLargeCommit = client.commit(ID, steps);
-    var earlySmallCommit = client.commit(ID, STEPS);
-    advanceDownload(1_000);
-    var lateLargeCommit = client.commit(ID, steps);
-    advanceDownload(10_000);
-
-    assertThat(earlySmallCommit).isCompleted();
-    assertThat(lateLargeCommit).isCompleted();
-    KnownBug.expectFailure(
-        "H81", "UnknownOutcomeException", () -> assertThat(earlyLargeCommit).isCompleted());
-  }
-
-  @Test
-  void servesMoreCommitsBehindALongDownloadThanTheResendBudgetCovers() {
-    var client = cluster.createConnectedClient();
-    cluster.silentEndpoints.add("n:0");
-    cluster.handler = request -> COMMITTED;
-    assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
-    advanceDownload(200);
-    var commits = new ArrayList<CompletableFuture<Outcome>>();
-    for (int index = 0; index < 200; index++) {
-      commits.add(client.commit(ID, STEPS));
-    }
-    advanceDownload(11_000);
-
-    assertThat(commits)
-        .allMatch(CompletableFuture::isDone)
-        .filteredOn(commit -> !commit.isCompletedExceptionally())
-        .hasSizeGreaterThanOrEqualTo(100);
-    KnownBug.expectFailure(
-        "H81",
-        "UnknownOutcomeException",
-        () -> commits.forEach(commit -> assertThat(commit).isCompleted()));
-  }
-
-  /** Delivers a part of one response from n:0 every 100 ms, for durationMillis. */
-  private void advanceDownload(int durationMillis) {
-    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
-      cluster.advanceMillis(100);
-      cluster.listener.onPartialResponse("n:0");
-    }
-  }
-
-  @Test
-  void servesACommitDuringALongDownloadFromTheOnlyReachableNode() {
-    cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "n:2"));
-    var client = cluster.createClient();
-    // The download of the expired read blocks the first connection.
-    cluster.handler =
-        request -> cluster.disconnectedEndpoints.contains("seed:1") ? COMMITTED : null;
-    assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
-    var commits = new ArrayList<CompletableFuture<Outcome>>();
-    for (int index = 0; index < 200; index++) {
-      cluster.advanceMillis(100);
-      if (!cluster.disconnectedEndpoints.contains("seed:1")) {
-        cluster.listener.onPartialResponse("seed:1");
-      }
-      if (index == 110) {
-        commits.add(client.commit(ID, STEPS));
-      }
-    }
-    KnownBug.expectFailure("H81", "Incomplete", () -> assertThat(commits.get(0)).isCompleted());
-  }
-
-  @Test
-  void waitsForALargeRequestWhileItsUploadAdvances() {
-    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[1 << 20])));
-    var commit = cluster.createConnectedClient().commit(ID, steps);
-    cluster.silentEndpoints.add("n:0");
-    cluster.answersSeparateProbes = true;
-    for (int count = 0; count < 4; count++) {
-      cluster.advanceMillis(2_000);
-      cluster.listener.onUploadProgress("n:0");
-    }
-    assertThat(cluster.sends).hasSize(1);
-    assertThat(cluster.disconnectCount).isZero();
-
-    cluster.answersSeparateProbes = false;
-    cluster.handler = request -> COMMITTED;
-    cluster.advanceMillis(1_000);
-    assertThat(commit).isCompleted();
-  }
-
-  @Test
-  void waitsForASmallRequestWhileItsUploadAdvances() {
-    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[60_000])));
-    var commit = cluster.createConnectedClient().commit(ID, steps);
-    cluster.silentEndpoints.add("n:0");
-    for (int count = 0; count < 50; count++) {
-      cluster.advanceMillis(100);
-      cluster.listener.onUploadProgress("n:0");
-    }
-    assertThat(commit).isNotDone();
-    assertThat(cluster.sends).hasSize(1);
-  }
-
-  @Test
-  void resendsARequestBelowOneFrameSoonerIfItsUploadDoesNotAdvance() {
-    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[5_000])));
-    var commit = cluster.createConnectedClient().commit(ID, steps);
-    cluster.silentEndpoints.add("n:0");
-    cluster.answersSeparateProbes = true;
-    cluster.handler = request -> COMMITTED;
-    cluster.advanceMillis(1_000);
-    assertThat(commit).isCompleted();
-  }
-
-  @Test
-  void reconnectsWithoutDelayForASmallRequestIfAllConnectionsAreDropped() {
-    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[20_000])));
-    var commit = cluster.createConnectedClient().commit(ID, steps);
-    cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "n:2", "seed:1"));
-    cluster.answersSeparateProbes = true;
-    cluster.advanceMillis(5_600);
-    assertThat(commit).isNotDone();
-    assertThat(cluster.disconnectCount).isPositive();
-  }
-
-  @Test
-  void waitsForTheFirstProgressReportOfAResentUpload() {
-    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[40_000])));
-    var commit = cluster.createConnectedClient().commit(ID, steps);
-    cluster.silentEndpoints.add("n:0");
-    cluster.answersSeparateProbes = true;
-    cluster.advanceMillis(3_100);
-    assertThat(cluster.sends).hasSize(2);
-
-    // Probes queue behind the second upload, whose first frame needs 2 s.
-    cluster.silentEndpoints.add(cluster.sends.get(1).endpoint());
-    cluster.advanceMillis(2_000);
-    assertThat(cluster.sends).hasSize(2);
-    cluster.respond(cluster.sends.get(1), COMMITTED);
-    cluster.advanceMillis(1);
     assertThat(commit).isCompleted();
   }
 
@@ -476,20 +283,6 @@ class DispatcherTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "client-upload-stall",
-      rule = "Answers to separate probes keep a large request at its node only for a limited time.")
-  void resendsALargeRequestWhoseUploadDoesNotAdvance() {
-    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[1 << 20])));
-    var commit = cluster.createConnectedClient().commit(ID, steps);
-    cluster.silentEndpoints.add("n:0");
-    cluster.answersSeparateProbes = true;
-    cluster.handler = request -> COMMITTED;
-    cluster.advanceMillis(3_100);
-    assertThat(commit).isCompleted();
-  }
-
-  @Test
   void bypassesAnEntryNodeUntilItReachesALeaderAgain() {
     cluster.mapResponse = createGridMapResponse(16);
     var options = ClientOptions.create(List.of("seed:1")).withTimeout(Duration.ofMillis(500));
@@ -501,32 +294,13 @@ class DispatcherTest {
 
     cluster.handler =
         request -> Iterables.getLast(cluster.sends).endpoint().equals(entry) ? null : paced;
+    cluster.isolatedEndpoints.add(entry);
     sendCommits(client);
     assertThat(sendCommits(client)).containsOnly("n:0");
 
     cluster.handler = request -> paced;
-    cluster.answersLeaderQueries = true;
-    cluster.leaderQueryHint = LeaderHint.newBuilder().setNodeId(0).build();
+    cluster.isolatedEndpoints.clear();
     assertThat(sendCommits(client)).endsWith(entry);
-  }
-
-  @Test
-  @DetectsMutation(
-      name = "client-alias-leader",
-      rule = "The router looks only members up in the grid.")
-  void sendsDirectlyToAnAliasThatHasAnsweredAsTheLeader() {
-    Response.Builder response = createGridMapResponse(17).toBuilder();
-    response.getClusterMapBuilder().getNodesBuilder(0).setState(MemberState.DECOMMISSIONED);
-    cluster.mapResponse = response.build();
-    var client = cluster.createClient();
-    cluster.handler = request -> COMMITTED.toBuilder().setBatchDelayMicros(10_000).build();
-    assertThat(Iterables.getLast(sendCommits(client))).isNotEqualTo("seed:1");
-
-    // The request_id of 1 is that of a leader query for shard 0.
-    Response notFound =
-        FakeCluster.createResponse(Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND));
-    cluster.listener.onResponses("seed:1", List.of(notFound.toBuilder().setRequestId(1).build()));
-    assertThat(sendCommits(client)).containsOnly("seed:1");
   }
 
   @Test
@@ -535,6 +309,7 @@ class DispatcherTest {
     var client = cluster.createClient(ClientOptions.create(List.of("nat:0", "nat:1", "nat:2")));
     cluster.handler =
         request -> Iterables.getLast(cluster.sends).endpoint().equals("nat:0") ? null : COMMITTED;
+    cluster.schedule(300_000_000, () -> cluster.isolatedEndpoints.add("nat:0"));
     List<String> endpoints = sendCommits(client);
     assertThat(endpoints)
         .contains("nat:0")
@@ -545,13 +320,14 @@ class DispatcherTest {
 
   @Test
   @DetectsMutation(
-      name = "client-stalled-proxy",
-      rule = "The connection to a load balancer that stays stalled is replaced.")
+      name = "client-degraded-proxy",
+      rule = "The connection to a load balancer whose node stays isolated is replaced.")
   void reconnectsToALoadBalancerWhoseNodeServesNothing() {
     cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "n:2"));
     cluster.handler =
         request -> cluster.disconnectedEndpoints.contains("seed:1") ? COMMITTED : null;
     var client = cluster.createClient();
+    cluster.isolatedEndpoints.add("seed:1");
     var commit = client.commit(ID, STEPS);
     cluster.advanceMillis(5_000);
     assertThat(commit).isNotDone();
@@ -577,26 +353,22 @@ class DispatcherTest {
           return request.getCommit().getId().equals(abortedId) ? aborted : null;
         };
     var client = cluster.createClient();
+    cluster.isolatedEndpoints.add("seed:1");
     var commits = new ArrayList<CompletableFuture<Outcome>>();
     for (int index = 0; index < 60; index++) {
       commits.add(client.commit(index % 2 == 0 ? abortedId : ID, STEPS));
       cluster.advanceMillis(1_000);
     }
-    KnownBug.expectFailure("H83", "Incomplete", () -> assertThat(commits.get(59)).isCompleted());
+    assertThat(commits.get(59)).isCompleted();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsTheConnectionToALoadBalancerDuringATransfer(boolean isUpload) {
+  @Test
+  void keepsTheConnectionToALoadBalancerDuringATransfer() {
     cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "n:2"));
     var commit = cluster.createClient().commit(ID, STEPS);
     for (int index = 0; index < 9; index++) {
       cluster.advanceMillis(1_000);
-      if (isUpload) {
-        cluster.listener.onUploadProgress("seed:1");
-      } else {
-        cluster.listener.onPartialResponse("seed:1");
-      }
+      cluster.listener.onProgress("seed:1");
     }
     assertThat(commit).isNotDone();
     assertThat(cluster.disconnectedEndpoints).doesNotContain("seed:1");

@@ -3,13 +3,13 @@ package io.cedarleaf.tx.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Request;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -28,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Three scripted nodes and one shard, in virtual time. Node "n:0" is the preferred leader. */
 final class FakeCluster implements Transport, Scheduler, ClientClock {
@@ -39,11 +41,16 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
       createResponse(
           Outcome.newBuilder().setStatus(TransactionStatus.COMMITTED).setCommitTimestamp(9));
 
-  record Send(String endpoint, Request request, long nanos) {}
+  /** transfers is null on a main connection. */
+  record Send(String endpoint, Request request, long nanos, Transfers transfers) {
+    boolean isTransfer() {
+      return transfers != null;
+    }
+  }
 
   private record Task(long nanos, long sequenceNumber, Runnable action) {}
 
-  /** Every request except probes and leader queries. */
+  /** Every request except probes. */
   final List<Send> sends = new ArrayList<>();
 
   final Set<String> silentEndpoints = new HashSet<>();
@@ -54,13 +61,13 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
   Listener listener;
   Response mapResponse = createMapResponse();
 
-  /** Whether a node that gets a leader query answers it as the leader. */
-  boolean answersLeaderQueries;
+  /** The endpoints whose responses report that they do not reach the oracle. */
+  final Set<String> isolatedEndpoints = new HashSet<>();
 
-  /** If set, a leader query is answered as a forwarded one. */
-  LeaderHint leaderQueryHint;
+  final Transfers uploads = new Transfers();
+  final Transfers downloads = new Transfers();
+  private final Iterator<Transfers> unusedTransfers = Iterators.cycle(uploads, downloads);
 
-  boolean answersSeparateProbes;
   int disconnectCount;
   final List<String> disconnectedEndpoints = new ArrayList<>();
 
@@ -116,9 +123,10 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
   }
 
   void respond(Send send, Response response) {
-    listener.onResponses(
-        send.endpoint(),
-        List.of(response.toBuilder().setRequestId(send.request().getRequestId()).build()));
+    Response.Builder reply = response.toBuilder().setRequestId(send.request().getRequestId());
+    reply.setIsolated(isolatedEndpoints.contains(send.endpoint()));
+    (send.isTransfer() ? send.transfers().listener : listener)
+        .onResponses(send.endpoint(), List.of(reply.build()));
   }
 
   @Override
@@ -128,43 +136,60 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
 
   @Override
   public void send(String endpoint, List<Request> requests) {
-    for (Request request : requests) {
-      var send = new Send(endpoint, request, nowNanos);
-      if (request.hasInspect() && request.getInspect().getId().getHigh() == 0) {
-        if (answersLeaderQueries) {
-          var outcome = Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND);
-          Response.Builder response = createResponse(outcome).toBuilder();
-          if (leaderQueryHint != null) {
-            response.setLeaderHint(leaderQueryHint);
-          }
-          schedule(1_000_000, () -> respond(send, response.build()));
-        }
-        continue;
-      }
-      if (!request.hasGetClusterMap()) {
-        sends.add(send);
-      }
-      if (!silentEndpoints.contains(endpoint)) {
-        Response response =
-            request.hasGetClusterMap() ? getMapResponse(endpoint) : handler.apply(request);
-        if (response != null) {
-          schedule(1_000_000, () -> respond(send, response));
-        }
+    requests.forEach(request -> handleSend(new Send(endpoint, request, nowNanos, null)));
+  }
+
+  private void handleSend(Send send) {
+    Request request = send.request();
+    String endpoint = send.endpoint();
+    if (!request.hasGetClusterMap()) {
+      sends.add(send);
+    }
+    if (!silentEndpoints.contains(endpoint)
+        && !(send.isTransfer() && send.transfers().blockedEndpoints.contains(endpoint))) {
+      Response response =
+          request.hasGetClusterMap() ? getMapResponse(endpoint) : handler.apply(request);
+      if (response != null) {
+        schedule(1_000_000, () -> respond(send, response));
       }
     }
   }
 
-  @Override
-  public void sendSeparateProbe(String endpoint) {
-    if (answersSeparateProbes) {
-      schedule(1_000_000, () -> listener.onSeparateProbeAnswer(endpoint));
+  /** The connections for large messages. */
+  final class Transfers implements Transport {
+    /** The endpoints whose connection answers nothing until it is replaced. */
+    final Set<String> blockedEndpoints = new HashSet<>();
+
+    Listener listener;
+    int disconnectCount;
+
+    @Override
+    public void start(Listener listener) {
+      this.listener = listener;
     }
+
+    @Override
+    public void send(String endpoint, List<Request> requests) {
+      requests.forEach(request -> handleSend(new Send(endpoint, request, nowNanos, this)));
+    }
+
+    @Override
+    public void disconnect(String endpoint) {
+      disconnectCount++;
+      blockedEndpoints.remove(endpoint);
+    }
+  }
+
+  @Override
+  public Transport createTransferTransport(Supplier<String> clusterIdSupplier) {
+    return unusedTransfers.next();
   }
 
   @Override
   public void disconnect(String endpoint) {
     disconnectCount++;
     disconnectedEndpoints.add(endpoint);
+    isolatedEndpoints.remove(endpoint); // As behind a load balancer.
   }
 
   @Override

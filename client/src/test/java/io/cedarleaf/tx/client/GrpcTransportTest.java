@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -22,7 +23,13 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -44,6 +51,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class GrpcTransportTest {
+  private static final String CLUSTER_ID = "cluster";
+  private static final Context.Key<Metadata> HEADERS = Context.key("headers");
+
+  /** Completes with the cluster ID of the first stream that gets a large result. */
+  private final CompletableFuture<String> downloadStart = new CompletableFuture<>();
+
   private final AtomicInteger failingCommitCount = new AtomicInteger();
   private final LinkedBlockingQueue<Integer> batchSizes = new LinkedBlockingQueue<>();
   private final Server server;
@@ -55,6 +68,15 @@ class GrpcTransportTest {
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
             .addService(new CommitService())
+            .intercept(
+                new ServerInterceptor() {
+                  @Override
+                  public <Q, R> ServerCall.Listener<Q> interceptCall(
+                      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                    return Contexts.interceptCall(
+                        Context.current().withValue(HEADERS, headers), call, headers, next);
+                  }
+                })
             .addService(
                 new CedartxAdminGrpc.CedartxAdminImplBase() {
                   @Override
@@ -202,42 +224,56 @@ class GrpcTransportTest {
   }
 
   @Test
-  void answersSeparateProbeAndReportsPartsOfASlowResponse() throws Exception {
-    var events = new LinkedBlockingQueue<String>();
+  void servesACommitDuringASlowDownload() throws Exception {
+    try (var proxy = new SlowProxy(server.getPort());
+        var slowClient =
+            CedartxClient.connect(
+                ClientOptions.create(List.of(proxy.getEndpoint()))
+                    .withTimeout(Duration.ofSeconds(60)))) {
+      var read = slowClient.read(List.of(FakeCluster.NOTE));
+      assertThat(downloadStart).succeedsWithin(Duration.ofSeconds(30));
+      assertThat(slowClient.commit(FakeCluster.ID, FakeCluster.STEPS))
+          .succeedsWithin(Duration.ofSeconds(30));
+      assertThat(read).isNotDone();
+    }
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "client-transfer-cluster",
+      rule = "A transfer connection, which no probe has verified, names the client's cluster.")
+  void namesItsClusterOnATransferConnection() {
+    client.read(List.of(FakeCluster.NOTE));
+    assertThat(downloadStart).isCompletedWithValue(CLUSTER_ID);
+  }
+
+  @Test
+  void reportsPartsOfASlowResponse() throws Exception {
+    var progress = new CompletableFuture<String>();
     var scheduler = new SystemScheduler();
-    var transport = new GrpcTransport(scheduler, Credentials.NONE);
+    var transport =
+        new GrpcTransport(scheduler, Credentials.NONE).createTransferTransport(() -> CLUSTER_ID);
     transport.start(
         new Transport.Listener() {
           @Override
           public void onResponses(String source, List<Response> responses) {
-            events.add("response");
+            progress.complete("response");
           }
 
           @Override
-          public void onPartialResponse(String source) {
-            events.add("part");
-          }
-
-          @Override
-          public void onSeparateProbeAnswer(String source) {
-            events.add("probe");
+          public void onProgress(String source) {
+            progress.complete("part");
           }
 
           @Override
           public void onDisconnected(String source, String cause) {
-            events.add(cause);
+            progress.complete(cause);
           }
         });
     try (var proxy = new SlowProxy(server.getPort())) {
       Request read = Request.newBuilder().setRead(ReadRequest.getDefaultInstance()).build();
       scheduler.schedule(0, () -> transport.send(proxy.getEndpoint(), List.of(read)));
-      assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("part");
-      scheduler.schedule(0, () -> transport.sendSeparateProbe(proxy.getEndpoint()));
-      String event;
-      do {
-        event = events.poll(30, TimeUnit.SECONDS);
-      } while ("part".equals(event));
-      assertThat(event).isEqualTo("probe");
+      assertThat(progress.get(30, TimeUnit.SECONDS)).isEqualTo("part");
     } finally {
       scheduler.schedule(0, transport::close);
       scheduler.close();
@@ -260,12 +296,6 @@ class GrpcTransportTest {
 
   private final class CommitService extends CedartxGrpc.CedartxImplBase {
     @Override
-    public void execute(Request request, StreamObserver<Response> output) {
-      output.onNext(Response.getDefaultInstance());
-      output.onCompleted();
-    }
-
-    @Override
     public StreamObserver<RequestBatch> executeStream(StreamObserver<ResponseBatch> output) {
       return new StreamObserver<>() {
         @Override
@@ -275,8 +305,12 @@ class GrpcTransportTest {
           for (Request request : batch.getRequestsList()) {
             var response = Response.newBuilder().setRequestId(request.getRequestId());
             if (request.hasGetClusterMap()) {
-              response.setClusterMap(ClusterMap.getDefaultInstance());
+              response.setClusterMap(ClusterMap.newBuilder().setClusterId(CLUSTER_ID));
+            } else if (request.hasRead()
+                && HEADERS.get().keys().contains(Headers.MAX_RESULT_BYTES)) {
+              response.setResultWithheld(true);
             } else if (request.hasRead()) {
+              downloadStart.complete(HEADERS.get().get(ClusterIdHeader.KEY));
               response
                   .getReadResultBuilder()
                   .addRecordsBuilder()

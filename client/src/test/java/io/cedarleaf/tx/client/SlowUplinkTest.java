@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,6 +30,9 @@ class SlowUplinkTest {
   private int transactionCount;
 
   @Test
+  @DetectsMutation(
+      name = "client-probe-round-trip",
+      rule = "A probe's timeout grows with the round trip of the last one.")
   void recoversFromAStall() {
     cluster.handler = request -> FakeCluster.COMMITTED;
     assertThat(runLoad(/* seconds= */ 10)).isGreaterThan(90);
@@ -37,9 +40,7 @@ class SlowUplinkTest {
     uplink.stallNanos = 10_000_000_000L;
     runLoad(/* seconds= */ 120);
 
-    int commitCount = runLoad(/* seconds= */ 10);
-    KnownBug.expectFailure(
-        "H80", "commitCount", () -> assertThat(commitCount).as("commitCount").isGreaterThan(90));
+    assertThat(runLoad(/* seconds= */ 10)).isGreaterThan(90);
   }
 
   /** Returns how many of its commits have succeeded by its end. */

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server;
 
+import io.cedarleaf.tx.server.http.RoutingHeaders;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
@@ -69,7 +71,7 @@ public final class ClientServer implements AutoCloseable {
       AdminService admin,
       AdminRelay relay,
       NodeMonitor monitor,
-      Supplier<String> clusterIdSupplier) {
+      Supplier<ClusterMap> mapSupplier) {
     NodeMemoryBudget budget = dispatcher.getBudget();
     int maxConnectionCount =
         Math.clamp(
@@ -101,7 +103,11 @@ public final class ClientServer implements AutoCloseable {
             .disableServerHeader()
             .idleTimeout(Duration.ofMinutes(5))
             .pingInterval(Duration.ofSeconds(30))
-            .service("/livez", (_, _) -> HttpResponse.of("ok\n"))
+            .service("/livez", 
+                (context, _) -> {
+                  RoutingHeaders.setIsolated(context, dispatcher.isIsolated());
+                  return HttpResponse.of("ok\n");
+                })
             .service(
                 "/readyz",
                 (_, _) ->
@@ -135,9 +141,9 @@ public final class ClientServer implements AutoCloseable {
     } else {
       security.secureClientPort(builder, address);
     }
-    HttpApi.registerRoutes(builder, dispatcher, budget, clusterIdSupplier);
+    HttpApi.registerRoutes(builder, dispatcher, budget, mapSupplier);
     // Runs before authentication: another cluster would report the client's token as unknown.
-    builder.decorator(new ClusterIdGuard(clusterIdSupplier));
+    builder.decorator(new ClusterIdGuard(() -> mapSupplier.get().getClusterId()));
     builder.decorator(new SlownessHeader(admin::findSlowness));
     builder.decorator(new UploadTracker());
     // mutation port-open-calls: delete statement

@@ -273,7 +273,7 @@ public final class Node implements Closeable {
             admin,
             relay,
             monitor,
-            () -> peerServer.getPublishedMap().getClusterId());
+            () -> peerServer.getPublishedMap());
     bindEndpoint(config.client(), server::start);
     return server;
   }

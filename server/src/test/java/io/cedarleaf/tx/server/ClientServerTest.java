@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import static io.cedarleaf.tx.server.RawConnection.formatFrame;
 import static io.cedarleaf.tx.server.RawConnection.formatHeaders;
 import static io.cedarleaf.tx.server.RawConnection.formatRequests;
@@ -62,7 +63,7 @@ class ClientServerTest {
             new AdminRelay(admin.bindService(), peers),
             new NodeMonitor(
                 metrics, BUDGET, ClientServerTest::collectStatus, directory, peers, null),
-            () -> "cluster");
+            () -> ClusterMap.newBuilder().setClusterId("cluster").build());
     server.start();
   }
 

@@ -184,6 +184,11 @@ public final class TransactionService {
             && groupsWithDataLoss.get(group);
   }
 
+  /** Returns whether this loop gets no answer from the timestamp oracle. Thread-safe. */
+  public boolean isIsolated() {
+    return timestampClient.isIsolated();
+  }
+
   /** Returns the number of client requests that have started and have no response yet. */
   public int getRequestCount() {
     return gateway.getRequestCount();

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.grpc;
 
+import io.cedarleaf.tx.api.proto.Response;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -62,6 +63,8 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
           .add(GrpcHeaderNames.GRPC_ACCEPT_ENCODING, MessageDeframer.SUPPORTED_ENCODINGS)
           .build();
 
+  private static final Response WITHHELD = Response.newBuilder().setResultWithheld(true).build();
+
   /** See {@link RequestDispatcher#executeBatch}. */
   public interface MessageExecutor {
     int executeMessage(ByteBuf message, ResponseReceiver receiver) throws IOException;
@@ -69,6 +72,7 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
 
   private final boolean unary;
   private final boolean reportsProgress;
+  private final int maxResultBytes;
   private final MessageExecutor executor;
   private final StageMetrics stageMetrics;
   private final EventLoop callThread;
@@ -104,6 +108,8 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
       StageMetrics stageMetrics) {
     this.unary = unary;
     reportsProgress = !unary && context.request().headers().contains(Headers.UPLOAD_PROGRESS);
+    maxResultBytes =
+        context.request().headers().getInt(Headers.MAX_RESULT_BYTES, Integer.MAX_VALUE);
     this.executor = executor;
     this.stageMetrics = stageMetrics;
     callThread = context.eventLoop().withoutContext();
@@ -150,11 +156,19 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
 
   @Override
   public void acceptResponse(ClientResponse response, Executor afterTurn) {
-    backlog.addResponse(response);
+    backlog.addResponse(mustWithhold(response) ? response.replaceBody(WITHHELD) : response);
     if (!sendScheduled.get() && sendScheduled.compareAndSet(false, true)) {
       long startNanos = System.nanoTime();
       afterTurn.execute(() -> callThread.execute(() -> sendResponses(startNanos)));
     }
+  }
+
+  /** A large result would delay all later responses of this call on a slow link. */
+  private boolean mustWithhold(ClientResponse response) {
+    return switch (response.getRequestType()) {
+      case COMMIT, STAGE, GET_STATUS, ABORT, MAINTENANCE, GET_CLUSTER_MAP -> false;
+      default -> response.getSerializedSize() > maxResultBytes;
+    };
   }
 
   private void readInput() {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.http;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
@@ -69,18 +70,18 @@ public final class HttpApi implements HttpService {
   private final RequestExecutor executor;
   private final NodeMemoryBudget budget;
 
-  /** Returns the empty string until the node belongs to a cluster. */
-  private final Supplier<String> clusterIdSupplier;
+  /** Returns an empty map until the node belongs to a cluster. */
+  private final Supplier<ClusterMap> mapSupplier;
 
   /** Converts one large body at a time, since that briefly takes many times its size. */
   private final Executor converter =
       MoreExecutors.newSequentialExecutor(CommonPools.blockingTaskExecutor());
 
   private HttpApi(
-      RequestExecutor executor, NodeMemoryBudget budget, Supplier<String> clusterIdSupplier) {
+      RequestExecutor executor, NodeMemoryBudget budget, Supplier<ClusterMap> mapSupplier) {
     this.executor = executor;
     this.budget = budget;
-    this.clusterIdSupplier = clusterIdSupplier;
+    this.mapSupplier = mapSupplier;
   }
 
   /**
@@ -91,13 +92,13 @@ public final class HttpApi implements HttpService {
       ServerBuilder builder,
       RequestExecutor executor,
       NodeMemoryBudget budget,
-      Supplier<String> clusterIdSupplier) {
+      Supplier<ClusterMap> mapSupplier) {
     builder
         .route()
         .pathPrefix("/v1/")
         .maxRequestLength(Limits.MAX_MESSAGE_BYTES)
         .requestTimeoutMillis(UPLOAD_TIMEOUT_MILLIS)
-        .build(new HttpApi(executor, budget, clusterIdSupplier));
+        .build(new HttpApi(executor, budget, mapSupplier));
     builder.decorator(new CrossSiteGuard()).errorHandler(new JsonErrorHandler());
   }
 
@@ -223,13 +224,17 @@ public final class HttpApi implements HttpService {
         Grant.findGrant(context),
         response -> {
           Response charged = chargeResponse(memory, type, response);
+          RoutingHeaders.setIsolated(context, response.getIsolated());
+          if (response.hasLeaderHint()) {
+            RoutingHeaders.setLeader(context, response.getLeaderHint(), mapSupplier.get());
+          }
           context.eventLoop().withoutContext().execute(() -> result.complete(charged));
         });
     return result;
   }
 
   private String getClusterId() {
-    String clusterId = clusterIdSupplier.get();
+    String clusterId = mapSupplier.get().getClusterId();
     if (clusterId.isEmpty()) {
       throw new InvalidRequestException(RefusalCode.UNAVAILABLE, ClusterIdGuard.NO_CLUSTER_MESSAGE);
     }
@@ -288,7 +293,7 @@ public final class HttpApi implements HttpService {
   private CompletableFuture<HttpResponse> formatResponse(
       CallMemory memory, Route route, TypedResponse typed) {
     Response response = typed.response();
-    String clusterId = clusterIdSupplier.get();
+    String clusterId = mapSupplier.get().getClusterId();
     if (isStreamed(response)) {
       return CompletableFuture.supplyAsync(
           () ->

@@ -244,6 +244,11 @@ public final class NodeLoop implements AutoCloseable {
     return health.getSlowness();
   }
 
+  /** Returns whether this loop gets no answer from the timestamp oracle. Thread-safe. */
+  public boolean isIsolated() {
+    return transactions.isIsolated();
+  }
+
   /** Thread-safe, and valid after close. */
   public LogEnd getDurableLogEnd() {
     return disk.getLog().getDurableEnd();

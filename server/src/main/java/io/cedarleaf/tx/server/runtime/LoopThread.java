@@ -186,6 +186,12 @@ public final class LoopThread
     return current == null ? Slowness.getDefaultInstance() : current.getSlowness();
   }
 
+  /** Thread-safe. */
+  public boolean isIsolated() {
+    NodeLoop current = loop;
+    return current != null && current.isIsolated();
+  }
+
   /** Thread-safe. Requires a successful start. */
   public LogEnd getDurableLogEnd() {
     return requireNonNull(loop).getDurableLogEnd();

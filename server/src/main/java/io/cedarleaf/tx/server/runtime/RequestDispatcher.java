@@ -78,6 +78,11 @@ public final class RequestDispatcher implements RequestExecutor {
             threads.stream().map(t -> new LoopQueue(t, new RequestView())).toList(), shardMap);
   }
 
+  /** Returns whether a loop gets no answer from the timestamp oracle. */
+  public boolean isIsolated() {
+    return currentRouting.queues().stream().anyMatch(queue -> queue.thread().isIsolated());
+  }
+
   public StageMetrics getStageMetrics() {
     return metrics.getStageMetrics();
   }

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.grpc;
 
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.cedarleaf.tx.testing.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -330,12 +332,7 @@ class RequestStreamTest {
       headers.add(Headers.UPLOAD_PROGRESS, "true");
     }
     HttpRequestWriter request = HttpRequest.streaming(headers.build());
-    var reply =
-        WebClient.builder("h2c://127.0.0.1:" + server.activeLocalPort())
-            .factory(clients)
-            .build()
-            .execute(request)
-            .aggregate();
+    var reply = executeRawRequest(request);
     request.write(HttpData.wrap(ByteBuffer.allocate(5).putInt(1, 1_000).array()));
     waitUntil(() -> budget.getUsedBytes(Use.REQUESTS) > 0);
     Thread.sleep(1_000);
@@ -343,6 +340,38 @@ class RequestStreamTest {
     request.close();
     // One empty batch reports the byte, and none the pause before it.
     assertThat(reply.get().content().array()).isEqualTo(new byte[requestsProgress ? 5 : 0]);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ", "COMMIT"})
+  void withholdsALargeResultButNoOutcome(Request.BodyCase type) throws Exception {
+    var large = Response.newBuilder().setDigest(ByteString.copyFrom(new byte[1_000])).build();
+    startServer(
+        (_, receiver) -> {
+          receiver.acceptResponse(
+              new ClientResponse().reset(7, type).setMessage(large), Runnable::run);
+          return 1;
+        });
+    HttpRequestWriter request =
+        HttpRequest.streaming(
+            RequestHeaders.of(HttpMethod.POST, "/", Headers.MAX_RESULT_BYTES, "999"));
+    request.write(HttpData.wrap(ByteBuffer.allocate(6).putInt(1, 1).array()));
+    request.close();
+    byte[] reply = executeRawRequest(request).get().content().array();
+    Response.Builder expected =
+        type == Request.BodyCase.READ
+            ? Response.newBuilder().setResultWithheld(true)
+            : large.toBuilder();
+    assertThat(ResponseBatch.parseFrom(ByteBuffer.wrap(reply).position(5)).getResponsesList())
+        .containsExactly(expected.setRequestId(7).build());
+  }
+
+  private CompletableFuture<AggregatedHttpResponse> executeRawRequest(HttpRequest request) {
+    return WebClient.builder("h2c://127.0.0.1:" + server.activeLocalPort())
+        .factory(clients)
+        .build()
+        .execute(request)
+        .aggregate();
   }
 
   private static Request createRead(int cursorBytes) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.http;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.TextFormat;
@@ -56,7 +57,7 @@ final class HttpFixture implements AutoCloseable {
         builder,
         (request, _, callback) -> executeRequest(request, callback),
         budget,
-        () -> CLUSTER_ID);
+        () -> ClusterMap.newBuilder().setClusterId(CLUSTER_ID).build());
     builder.decorator(new ClusterIdGuard(() -> CLUSTER_ID));
     server = builder.build();
     server.start().join();

@@ -34,6 +34,7 @@ public final class ClientResponse {
   private int hintNodeId;
   private int hotSlot = Sharding.NO_SLOT;
   private int batchDelayMicros;
+  private boolean isolated;
   private Response message = Response.getDefaultInstance();
   private long commitTimestamp;
   private @Nullable DirectBuffer readResult;
@@ -48,7 +49,9 @@ public final class ClientResponse {
 
   /** Returns another response to the same request. */
   public ClientResponse replaceBody(Response body) {
-    return new ClientResponse().reset(requestId, requestType).setMessage(body);
+    var response = new ClientResponse().reset(requestId, requestType).setMessage(body);
+    response.isolated = isolated;
+    return response;
   }
 
   public Request.BodyCase getRequestType() {
@@ -70,6 +73,9 @@ public final class ClientResponse {
     }
     if (batchDelayMicros != 0) {
       size += computeVarintSize(Response.BATCH_DELAY_MICROS_FIELD_NUMBER, batchDelayMicros);
+    }
+    if (isolated) {
+      size += computeVarintSize(Response.ISOLATED_FIELD_NUMBER, 1);
     }
     if (commitTimestamp != 0) {
       return size + computeDelimitedSize(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
@@ -94,6 +100,9 @@ public final class ClientResponse {
     }
     if (batchDelayMicros != 0) {
       writer.writeVarint(Response.BATCH_DELAY_MICROS_FIELD_NUMBER, batchDelayMicros);
+    }
+    if (isolated) {
+      writer.writeVarint(Response.ISOLATED_FIELD_NUMBER, 1);
     }
     if (commitTimestamp != 0) {
       writer.beginDelimited(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
@@ -155,6 +164,10 @@ public final class ClientResponse {
 
   void setBatchDelayMicros(int delayMicros) {
     batchDelayMicros = delayMicros;
+  }
+
+  void setIsolated(boolean isIsolated) {
+    isolated = isIsolated;
   }
 
   void setLeaderHint(int shard, int nodeId) {

@@ -37,6 +37,8 @@ public final class Gateway {
   /** No started request times out before this. */
   private long earliestDeadlineNanos;
 
+  private boolean hasRespondedSinceTick;
+
   public Gateway(
       ProtocolContext context, ShardRpcClient rpcClient, TimestampClient timestampClient) {
     this.context = context;
@@ -156,6 +158,8 @@ public final class Gateway {
 
   void sendResponse(ResponseSink sink, ClientResponse response) {
     response.setBatchDelayMicros(context.environment.getBatchDelayMicros());
+    response.setIsolated(timestampClient.isIsolated());
+    hasRespondedSinceTick = true;
     sink.acceptResponse(response);
     response.clearBody();
   }
@@ -173,6 +177,10 @@ public final class Gateway {
     context.congestion.recordTick(context.getNowNanos());
     admission.tick();
     watches.tick();
+    if (hasRespondedSinceTick || !requests.isEmpty()) {
+      hasRespondedSinceTick = false;
+      timestampClient.checkOracle();
+    }
     if (!context.hasPassed(earliestDeadlineNanos)) {
       return;
     }

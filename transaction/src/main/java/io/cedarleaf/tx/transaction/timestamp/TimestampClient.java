@@ -25,6 +25,12 @@ public final class TimestampClient {
   private static final int MAX_ROUND_COUNT = 16;
   private static final long RESEND_TIMEOUT_MILLIS = 20;
 
+  /** A loop that has client requests asks the oracle at least this often. */
+  private static final long CHECK_INTERVAL_MILLIS = 100;
+
+  /** A loop is isolated once none of its requests has been answered for this long. */
+  private static final long ISOLATION_TIMEOUT_MILLIS = 300;
+
   /** One request, and those who waited when it was first sent. Reusable. */
   private static final class Round {
     final ArrayDeque<TimestampWaiter> waiters = new ArrayDeque<>();
@@ -64,6 +70,9 @@ public final class TimestampClient {
   private long nextRoundNanos;
   private boolean turnRequested;
   private long resendNanos;
+  private long nextCheckNanos;
+  private long isolationNanos;
+  private volatile boolean isolated;
   private long newestTimestamp;
   private long residueStart = Long.MAX_VALUE;
 
@@ -71,6 +80,19 @@ public final class TimestampClient {
     this.context = context;
     this.sender = new TimestampSender(context, messenger);
     this.nextRoundNanos = context.getNowNanos();
+    this.nextCheckNanos = context.getDeadlineNanos(CHECK_INTERVAL_MILLIS);
+  }
+
+  /** Returns whether this loop asks for a timestamp without getting one. Thread-safe. */
+  public boolean isIsolated() {
+    return isolated;
+  }
+
+  /** Keeps {@link #isIsolated} current on a loop whose own requests need no timestamp. */
+  public void checkOracle() {
+    if (sentRounds.isEmpty() && context.hasPassed(nextCheckNanos)) {
+      fetchTimestamp(() -> true, _ -> {});
+    }
   }
 
   public long getNewestTimestamp() {
@@ -159,7 +181,7 @@ public final class TimestampClient {
 
   private void sendNextRound() {
     if (sentRounds.isEmpty()) {
-      resendNanos = computeResendNanos();
+      restartTimers();
     }
     nextRound.callId = context.allocateCallId();
     sender.sendRequest(nextRound.callId);
@@ -172,6 +194,7 @@ public final class TimestampClient {
   public void tick() {
     if (!sentRounds.isEmpty() && context.hasPassed(resendNanos)) {
       resendNanos = computeResendNanos();
+      isolated = context.hasPassed(isolationNanos);
       nextRound.waiters.removeIf(waiter -> !waiter.isActive());
       Round round = sentRounds.getLast();
       sender.resendRequest(round.callId, round.quorum.findQuorumClock());
@@ -225,7 +248,8 @@ public final class TimestampClient {
   /** The timestamp of answered is new enough for the earlier rounds too, but not for later ones. */
   private void finishRounds(Round answered, long oracleTimestamp) {
     learnTimestamp(oracleTimestamp);
-    resendNanos = computeResendNanos();
+    restartTimers();
+    isolated = false;
     // mutation transaction-timestamp-later-round: replace condition with `!sentRounds.isEmpty()`
     while (sentRounds.contains(answered)) {
       finishRound(sentRounds.remove(), oracleTimestamp);
@@ -252,6 +276,13 @@ public final class TimestampClient {
     round.requesters.clear();
     round.quorum.clear();
     freeRounds.add(round);
+  }
+
+  private void restartTimers() {
+    resendNanos = computeResendNanos();
+    nextCheckNanos = context.getDeadlineNanos(CHECK_INTERVAL_MILLIS);
+    isolationNanos =
+        context.getDeadlineNanos(ISOLATION_TIMEOUT_MILLIS * context.getIntervalFactor());
   }
 
   /** Few nodes ask the oracle itself, so they can look for its new leader at the full rate. */

@@ -121,7 +121,9 @@ final class Call {
   /** Returns the time since the latest send, less its wait and the time that transfers may take. */
   long getWaitedNanos(long nowNanos) {
     return nowNanos
-        - Math.max(sentNanos + transferNanos + getRemainingWaitNanos(sentNanos), connection == null ? 0 : connection.progressNanos);
+        - Math.max(
+            sentNanos + transferNanos + getRemainingWaitNanos(sentNanos),
+            connection == null ? 0 : connection.progressNanos);
   }
 
   /** Stops waiting for the latest send, which may still take effect. */

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.client;
 
 import static io.cedarleaf.tx.client.Call.SEND_COUNT_BITS;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Sends calls and resends them until they have an answer or reach their deadline.
  *
  * <p>A call moves when the {@link EndpointHealth} of its node says so, or its {@link Route} has a
- * newer leader. One periodic tick, which stops when idle, serves all timeouts. Everything but submit
- * and close runs on the scheduler.
+ * newer leader. One periodic tick, which stops when idle, serves all timeouts. Everything but
+ * submit and close runs on the scheduler.
  */
 final class Dispatcher {
   private static final long TICK_NANOS = 25_000_000;
@@ -72,9 +71,7 @@ final class Dispatcher {
     this.options = options;
     this.environment = environment;
     startNanos = environment.clock().getNanoTime();
-    router =
-        new Router(
-            options.endpoints(), this::checkNode, environment.random());
+    router = new Router(options.endpoints(), this::checkNode, environment.random());
     hotSlots = new HotSlots(environment.clock());
     limiter = new LoadLimiter(options);
     binding = new ClusterBinding(options);

@@ -218,7 +218,7 @@ final class FailureDetector {
   }
 
   private static long createProbeId(long nowNanos) {
-    return 1 + Math.floorMod(nowNanos / PROBE_CLOCK_UNIT_NANOS, MAX_PROBE_ID);
+    return 1L + Math.floorMod(nowNanos / PROBE_CLOCK_UNIT_NANOS, MAX_PROBE_ID);
   }
 
   private boolean tryAcquireSearchProbe(long nowNanos) {

@@ -1,7 +1,5 @@
 package io.cedarleaf.tx.server;
 
-import io.cedarleaf.tx.server.http.RoutingHeaders;
-import io.cedarleaf.tx.api.proto.ClusterMap;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
@@ -19,6 +17,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.grpc.AdminRelay;
 import io.cedarleaf.tx.server.grpc.AdminService;
 import io.cedarleaf.tx.server.grpc.OpenCallLimit;
@@ -26,6 +25,7 @@ import io.cedarleaf.tx.server.grpc.RequestStream;
 import io.cedarleaf.tx.server.http.AsteriskTargetGuard;
 import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
+import io.cedarleaf.tx.server.http.RoutingHeaders;
 import io.cedarleaf.tx.server.http.SlownessHeader;
 import io.cedarleaf.tx.server.http.UpgradeFilter;
 import io.cedarleaf.tx.server.http.UploadTracker;
@@ -103,7 +103,8 @@ public final class ClientServer implements AutoCloseable {
             .disableServerHeader()
             .idleTimeout(Duration.ofMinutes(5))
             .pingInterval(Duration.ofSeconds(30))
-            .service("/livez", 
+            .service(
+                "/livez",
                 (context, _) -> {
                   RoutingHeaders.setIsolated(context, dispatcher.isIsolated());
                   return HttpResponse.of("ok\n");

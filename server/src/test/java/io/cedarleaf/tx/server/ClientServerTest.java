@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server;
 
-import io.cedarleaf.tx.api.proto.ClusterMap;
 import static io.cedarleaf.tx.server.RawConnection.formatFrame;
 import static io.cedarleaf.tx.server.RawConnection.formatHeaders;
 import static io.cedarleaf.tx.server.RawConnection.formatRequests;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.server.grpc.AdminRelay;
 import io.cedarleaf.tx.server.grpc.AdminService;

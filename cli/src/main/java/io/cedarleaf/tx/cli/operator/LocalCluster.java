@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -86,16 +87,18 @@ public final class LocalCluster {
   }
 
   private final Path directory;
-  private final Settings settings;
   private final SecurityStore security;
   private final List<NodeProcess> nodes;
+  private volatile Settings settings;
   private List<String> peerAddresses;
+  private int zoneCount = 1;
+  private IntFunction<List<String>> launcher = _ -> List.of();
 
   public LocalCluster(Path dataDirectory, Settings settings) throws IOException {
     directory = Files.createDirectories(dataDirectory).toRealPath();
     this.settings = settings;
     security = new SecurityStore(directory.resolve("security"));
-    nodes = mapNodes(nodeId -> new NodeProcess(directory, nodeId));
+    nodes = new CopyOnWriteArrayList<>(mapNodes(nodeId -> new NodeProcess(directory, nodeId)));
     peerAddresses = getPeerBindAddresses();
   }
 
@@ -157,6 +160,22 @@ public final class LocalCluster {
   /** Makes the nodes reach each other through proxies. Call this before the first start. */
   public void setPeerAddresses(List<String> proxyAddresses) {
     peerAddresses = List.copyOf(proxyAddresses);
+  }
+
+  /** Assigns the nodes to count zones in turn. Call this before the first start. */
+  public void setZoneCount(int count) {
+    zoneCount = count;
+  }
+
+  /** Sets, for each node ID, the words of a program that executes its JVM, such as taskset. */
+  public void setLauncher(IntFunction<List<String>> newLauncher) {
+    launcher = newLauncher;
+  }
+
+  /** Adds a node, which joins at the next start. Its peer address must be set before that. */
+  public void addNode() {
+    nodes.add(new NodeProcess(directory, nodes.size()));
+    settings = settings.withNodeCount(nodes.size());
   }
 
   public NodeProcess getNode(int nodeId) {
@@ -248,6 +267,9 @@ public final class LocalCluster {
       options.add("--peers=" + String.join(",", peerAddresses.subList(0, settings.founderCount())));
     }
     options.add("--machine-id=local-" + nodeId);
+    if (zoneCount > 1) {
+      options.add("--zone=zone-" + nodeId % zoneCount);
+    }
     options.add("--shards=" + settings.shardCount());
     if (settings.nodeOptions().stream().noneMatch(o -> o.startsWith("--store-memory-mib"))) {
       options.add("--store-memory-mib=" + Math.clamp(memoryBytes / 8 / MIB, 64, 2048));
@@ -256,7 +278,7 @@ public final class LocalCluster {
       options.add("--security-directory=" + security.getNodeDirectory(CERTIFICATE_NAME));
     }
     options.addAll(settings.nodeOptions());
-    getNode(nodeId).start(jvmOptions, options);
+    getNode(nodeId).start(launcher.apply(nodeId), jvmOptions, options);
   }
 
   /** Polls the status until condition holds. Fails early if a node that it started has exited. */

@@ -104,9 +104,15 @@ public final class NodeProcess {
   }
 
   void start(List<String> jvmOptions, List<String> nodeOptions) throws IOException {
+    start(/* launcher= */ List.of(), jvmOptions, nodeOptions);
+  }
+
+  void start(List<String> launcher, List<String> jvmOptions, List<String> nodeOptions)
+      throws IOException {
     List<String> allJvmOptions = new ArrayList<>(List.of(getMarkerArgument()));
     allJvmOptions.addAll(jvmOptions);
     List<String> command = JavaCommands.createJavaCommand(allJvmOptions);
+    command.addAll(0, launcher);
     command.addAll(List.of("node", "start", "--data-directory=" + dataDirectory));
     if (nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))) {
       // A local cluster should start at once, and its nodes would compete for the same cores.

@@ -5,167 +5,222 @@ import static picocli.CommandLine.Help.Visibility.NEVER;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.DurationConverter;
 import io.cedarleaf.tx.cli.common.OutputOptions;
-import io.cedarleaf.tx.cli.operator.LocalCluster;
-import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.WorkloadReport;
+import io.cedarleaf.tx.workload.history.CheckResult;
+import io.cedarleaf.tx.workload.history.History;
+import io.cedarleaf.tx.workload.history.HistoryChecker;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Runs load on a temporary cluster of real processes while its membership changes. */
+/** Measures what the failure, restart or replacement of one machine costs a loaded cluster. */
 @Command(
     name = "drill",
     sortOptions = false,
     description =
-        "Start a temporary cluster, change its membership under load, and verify every record.")
+        "Start a temporary cluster, and apply each event under load. Exits with 1 if a save fails,"
+            + " a shard pauses for over 1 s, the p99 needs over 5 s to recover, or a history is wrong.")
 public final class DrillCommand implements Callable<Integer> {
-  /** Outlasts the first truncation of the logs, so that new replicas need snapshots. */
-  private static final Duration WARM_UP = Duration.ofSeconds(35);
+  /** Outlasts the compilation of the nodes' code, and the first truncation of their logs. */
+  private static final Duration FIRST_WARM_UP = Duration.ofSeconds(35);
 
-  /** The load runs undisturbed for this long after the warm-up, for comparison. */
-  private static final int BASELINE_SECONDS = 5;
-
+  private static final Duration WARM_UP = Duration.ofSeconds(3);
+  private static final Duration CAPACITY_DURATION = Duration.ofSeconds(10);
+  private static final int CLOSED_LOOP_CLIENTS_PER_NODE = 512;
   private static final int MIN_NODE_COUNT = 3;
+  private static final int LARGE_NODE_COUNT = 9;
 
-  /**
-   * The result of a drill.
-   *
-   * @param baselineLowestPercent the commits of the worst second before the scenario, of the rate
-   * @param lowestPercent the same from the start of the scenario to the end of the load
-   */
-  private record Result(
-      Drill.Scenario scenario,
-      double scenarioSeconds,
-      double baselineLowestPercent,
-      double lowestPercent,
-      long clientErrors,
-      WorkloadReport load,
-      boolean passed) {}
+  /** A local cluster has no warm-up by default, but a production node has this one. */
+  private static final String WARM_UP_OPTION = "--warm-up=15s";
 
-  @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
-  private Drill.Scenario scenario;
+  private record Report(int rate, List<DrillResult> events, boolean passed) {}
+
+  @Parameters(
+      paramLabel = "EVENT",
+      showDefaultValue = NEVER,
+      description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
+  private List<DrillEvent> events = List.of(DrillEvent.values());
+
+  @Option(
+      names = "--targets",
+      paramLabel = "LEADER",
+      split = ",",
+      description = "Aim each event at the leader of the viral counter, of the oracle, or both.")
+  private List<DrillEvent.Target> targets = List.of(DrillEvent.Target.values());
 
   @Option(
       names = "--duration",
-      defaultValue = "90s",
+      defaultValue = "10s",
       converter = DurationConverter.class,
-      description = "How long the load runs. The drill fails if the scenario takes longer.")
+      description = "How long each fault lasts.")
   private Duration duration;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Saves per second, profile viral.")
-  private int rate = 2_000;
-
   @Option(
-      names = "--nodes",
+      names = "--rate",
       paramLabel = "N",
       showDefaultValue = NEVER,
-      description = "Node processes at the start. Default: 5 for rebuild, else 4.")
-  private Optional<Integer> nodeCount;
+      description =
+          "Saves per second, profile cedarleaf. Default: 60%% of the measured closed-loop"
+              + " capacity, or 70%% with 9 nodes or more.")
+  private Optional<Integer> rate;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Node processes at the start.")
+  private int nodeCount = MIN_NODE_COUNT;
 
   @Option(names = "--shards", paramLabel = "N", description = "Shards, with 3 replicas each.")
   private int shardCount = 60;
+
+  @Option(
+      names = "--node-cpus",
+      paramLabel = "LIST",
+      split = ":",
+      showDefaultValue = NEVER,
+      description = "Pin each node in turn to these CPUs with taskset, such as 0-1:2-3:4-5.")
+  private List<String> nodeCpus = List.of();
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "For the JVM of every node. Repeatable.")
+  private List<String> jvmOptions = LoadScenarios.OVERLOAD_JVM_OPTIONS;
 
   @Mixin private TemporaryClusterOptions clusterOptions;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
+    if (nodeCount < MIN_NODE_COUNT) {
+      throw new CommandException(
+          "--nodes is %d; expected at least %d".formatted(nodeCount, MIN_NODE_COUNT));
+    }
+    rate.ifPresent(each -> createLoad().setRate(each)); // Refuses a wrong rate before the start.
     try (TemporaryCluster temporary =
-        clusterOptions.createCluster("drill", getNodeCount(), shardCount, List.of(), output)) {
-      temporary.getCluster().start(LocalCluster.START_TIMEOUT);
-      Result result = runLoad(temporary);
-      output.printResult(result, formatResult(result));
-      if (result.passed()) {
+            clusterOptions.createCluster(
+                "drill", nodeCount, shardCount, jvmOptions, List.of(WARM_UP_OPTION), output);
+        var drill = new Drill(temporary, nodeCpus)) {
+      drill.startCluster(events);
+      int saveRate = warmUpAndChooseRate(temporary);
+      List<DrillResult> results = new ArrayList<>();
+      for (DrillEvent event : events) {
+        for (DrillEvent.Target target : targets) {
+          results.add(runEvent(temporary, drill, event, target, saveRate));
+          printProgress(DrillResult.HEADER + "\n" + results.getLast().formatRow());
+        }
+      }
+      var report = new Report(saveRate, results, results.stream().allMatch(DrillResult::passed));
+      output.printResult(report, formatReport(report));
+      if (report.passed()) {
         temporary.deleteDirectoryOnClose();
       }
-      return result.passed() ? 0 : 1;
+      return report.passed() ? 0 : 1;
     }
   }
 
-  private int getNodeCount() {
-    int lostCount =
-        switch (scenario) {
-          case REBUILD -> 2;
-          case DECOMMISSION -> 1;
-          case GROW, RESTART -> 0;
-        };
-    int count = nodeCount.orElse(MIN_NODE_COUNT + Math.max(1, lostCount));
-    if (count < MIN_NODE_COUNT + lostCount || duration.toSeconds() <= BASELINE_SECONDS) {
+  private int warmUpAndChooseRate(TemporaryCluster temporary)
+      throws IOException, InterruptedException {
+    WorkloadOptions options = createLoad().setWarmUp(FIRST_WARM_UP).setDuration(CAPACITY_DURATION);
+    rate.ifPresentOrElse(
+        options::setRate, () -> options.setConcurrency(CLOSED_LOOP_CLIENTS_PER_NODE * nodeCount));
+    WorkloadReport report =
+        Workload.runWorkload(
+            temporary.getCluster().createClientOptions(), options, this::printProgress);
+    if (!report.verified()) {
       throw new CommandException(
-          "--nodes is %d and --duration is %d s; this scenario needs at least %d and %d s"
-              .formatted(
-                  count, duration.toSeconds(), MIN_NODE_COUNT + lostCount, BASELINE_SECONDS + 1));
+          "the load before the first event is wrong\n" + report.formatText());
     }
-    return count;
+    double share = nodeCount < LARGE_NODE_COUNT ? 0.6 : 0.7;
+    return rate.orElse((int) (share * report.committedPerSecond()));
   }
 
-  private Result runLoad(TemporaryCluster temporary)
+  /** Each event has a load and a history of its own, so that the checker's memory is bounded. */
+  private DrillResult runEvent(
+      TemporaryCluster temporary,
+      Drill drill,
+      DrillEvent event,
+      DrillEvent.Target target,
+      int saveRate)
       throws IOException, ExecutionException, InterruptedException {
+    drill.prepareEvent(event);
+    Path historyFile = Files.createTempFile(temporary.getDirectory(), event + "-", ".history");
+    Path stopFile = historyFile.resolveSibling(historyFile.getFileName() + ".stop");
     WorkloadOptions options =
-        new WorkloadOptions(Profile.VIRAL)
-            .setRate(rate)
-            .setPreload(false)
+        createLoad()
+            .setRate(saveRate)
             .setWarmUp(WARM_UP)
-            .setDuration(duration);
-    ClientOptions clientOptions = temporary.getCluster().createClientOptions();
-    Instant loadEndTime = Instant.now().plus(WARM_UP).plus(duration);
+            .setDuration(duration.plusMinutes(20))
+            .setHistoryFile(historyFile)
+            .setStopFile(stopFile);
+    // The load prints one line a second.
+    var baseline = new CountDownLatch((int) WARM_UP.plus(DrillResult.BASELINE).toSeconds());
     Future<WorkloadReport> task =
         FaultsCommand.startTask(
-            () -> Workload.runWorkload(clientOptions, options, output.getErr()::println));
-    // The load's clock starts slightly later, so the baseline ends one second before the scenario.
-    Thread.sleep(WARM_UP.plusSeconds(BASELINE_SECONDS + 2));
-    Instant startTime = Instant.now();
-    new Drill(temporary, line -> output.getErr().println(">>> " + line)).runScenario(scenario);
-    Instant endTime = Instant.now();
-    output.getErr().println(">>> The scenario has ended");
-    WorkloadReport load = task.get();
-    if (endTime.isAfter(loadEndTime)) {
-      output.getErr().println("The scenario outlasted the load; pass a longer --duration");
+            () ->
+                Workload.runWorkload(
+                    temporary.getCluster().createClientOptions(),
+                    options,
+                    line -> {
+                      printProgress(line);
+                      baseline.countDown();
+                    }));
+    while (!baseline.await(1, TimeUnit.SECONDS)) {
+      if (task.isDone()) {
+        throw new CommandException("the load ended early\n" + task.get().formatText());
+      }
     }
-    long errorCount = load.failedSaves() + load.failedReads();
-    List<WorkloadReport.Second> series = load.series();
-    return new Result(
-        scenario,
-        Duration.between(startTime, endTime).toMillis() / 1e3,
-        computeLowestPercent(series.subList(0, BASELINE_SECONDS)),
-        computeLowestPercent(series.subList(BASELINE_SECONDS, series.size())),
-        errorCount,
-        load,
-        load.verified()
-            && load.committed() > 0
-            && errorCount == 0
-            && !endTime.isAfter(loadEndTime));
+    printProgress(">>> %s of the %s leader at %s".formatted(event, target, Instant.now()));
+    Drill.Steps steps = drill.runEvent(event, target, duration);
+    Instant recoveryTime = Instant.now();
+    printProgress(">>> The cluster has recovered");
+    Thread.sleep(DrillResult.MAX_RECOVERY.plus(WARM_UP));
+    Instant endTime = Instant.now();
+    Files.createFile(stopFile);
+    WorkloadReport load = task.get();
+    History history = History.ofFile(historyFile);
+    CheckResult check =
+        HistoryChecker.checkHistories(List.of(history), FaultsCommand.CLOCK_TOLERANCE);
+    DrillResult result =
+        DrillResult.create(
+            event, target, steps, recoveryTime, endTime, load, history, check.isValidAndComplete());
+    if (result.verified()) {
+      Files.delete(historyFile);
+    } else {
+      printProgress(load.formatText() + "\nHistory " + check.formatReport());
+    }
+    return result;
   }
 
-  private double computeLowestPercent(List<WorkloadReport.Second> seconds) {
-    return 100.0
-        * seconds.stream().mapToLong(WorkloadReport.Second::commits).min().orElse(0)
-        / rate;
+  private static WorkloadOptions createLoad() {
+    return new WorkloadOptions(Profile.CEDARLEAF).setPreload(false);
   }
 
-  private static String formatResult(Result result) {
-    return String.format(
-        Locale.ROOT,
-        "%s%nScenario       %.1f s, %d client errors%n"
-            + "Worst second   %.1f%% of the offered load; %.1f%% before the scenario%nThe drill %s",
-        result.load().formatText(),
-        result.scenarioSeconds(),
-        result.clientErrors(),
-        result.lowestPercent(),
-        result.baselineLowestPercent(),
-        result.passed() ? "passed" : "FAILED");
+  private void printProgress(String line) {
+    output.getErr().println(line);
+  }
+
+  private static String formatReport(Report report) {
+    return "%s\n%s\nThe drill %s at %d saves/s"
+        .formatted(
+            DrillResult.HEADER,
+            report.events().stream().map(DrillResult::formatRow).collect(Collectors.joining("\n")),
+            report.passed() ? "passed" : "FAILED",
+            report.rate());
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.harness.faults;
 
+import com.google.common.collect.Streams;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.CommitRequest;
@@ -40,12 +41,17 @@ final class FaultImpact {
       List<Long> shardGapsMs,
       Map<String, Long> errors) {}
 
-  private static final class Window {
+  /** The time from the start of one fault to that of the next. */
+  static final class Window {
     final long[] longestGapNanos;
     final Map<String, Long> errors = new TreeMap<>();
 
     Window(int shardCount) {
       longestGapNanos = new long[shardCount];
+    }
+
+    List<Long> listGapsMillis() {
+      return Arrays.stream(longestGapNanos).mapToObj(nanos -> nanos / 1_000_000).toList();
     }
   }
 
@@ -61,12 +67,20 @@ final class FaultImpact {
   /** After loadEndTime commits are sparse, so a gap that starts later does not count. */
   static List<Summary> summarizeFaults(
       List<Injection> injections, History history, int shardCount, Instant loadEndTime) {
+    List<Instant> startTimes = injections.stream().map(Injection::startTime).toList();
+    List<Window> windows = measureWindows(startTimes, history, shardCount, loadEndTime);
+    return Streams.zip(injections.stream(), windows.stream(), FaultImpact::createSummary).toList();
+  }
+
+  /** Returns one window for each of startTimes, which are distinct and ascending. */
+  static List<Window> measureWindows(
+      List<Instant> startTimes, History history, int shardCount, Instant loadEndTime) {
     var impact = new FaultImpact(shardCount, loadEndTime);
-    for (Injection injection : injections) {
-      impact.windowsByStartNanos.put(toEpochNanos(injection.startTime()), new Window(shardCount));
+    for (Instant startTime : startTimes) {
+      impact.windowsByStartNanos.put(toEpochNanos(startTime), new Window(shardCount));
     }
     history.forEachCall(impact::addCall);
-    return injections.stream().map(impact::createSummary).toList();
+    return List.copyOf(impact.windowsByStartNanos.values());
   }
 
   private void addCall(Call call) {
@@ -103,10 +117,8 @@ final class FaultImpact {
     lastCommitNanos[shard] = timeNanos;
   }
 
-  private Summary createSummary(Injection injection) {
-    Window window = windowsByStartNanos.floorEntry(toEpochNanos(injection.startTime())).getValue();
-    List<Long> gapsMillis =
-        Arrays.stream(window.longestGapNanos).mapToObj(nanos -> nanos / 1_000_000).toList();
+  private static Summary createSummary(Injection injection, Window window) {
+    List<Long> gapsMillis = window.listGapsMillis();
     return new Summary(
         injection.fault().toString(),
         injection.nodeId(),
@@ -117,7 +129,7 @@ final class FaultImpact {
         window.errors);
   }
 
-  private static long toEpochNanos(Instant time) {
+  static long toEpochNanos(Instant time) {
     return ChronoUnit.NANOS.between(Instant.EPOCH, time);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Futures;
 import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.proto.Hello;
@@ -22,8 +23,15 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,23 +51,33 @@ final class PeerProxies implements AutoCloseable {
   private static final int MAX_HELLO_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int BACKLOG = 1_024;
+  private static final ThreadFactory THREAD_FACTORY =
+      Thread.ofPlatform().daemon().name("peer-proxy").factory();
 
   /** A second process under nodeId, which listens on address. */
   private record Twin(int nodeId, String address) {}
 
+  private record Delay(BiPredicate<Integer, Integer> links, Duration duration) {}
+
   private final List<ServerSocket> listeners = new ArrayList<>();
-  private final List<String> targetAddresses;
+  private final List<String> targetAddresses = new CopyOnWriteArrayList<>();
   private final List<ServerSocket> twinListeners = new ArrayList<>();
   private @Nullable Twin twin;
   private BiPredicate<Integer, Integer> blockedLinks = (_, _) -> false;
   private volatile @Nullable Predicate<TransactionMessage> dropFilter;
+  private volatile Delay delay = new Delay((_, _) -> false, Duration.ZERO);
 
   /** Starts a proxy on a free port for each of targetAddresses, which are indexed by node ID. */
   PeerProxies(List<String> targetAddresses) throws IOException {
-    this.targetAddresses = List.copyOf(targetAddresses);
-    for (int targetId = 0; targetId < targetAddresses.size(); targetId++) {
-      listeners.add(startListener("127.0.0.1", 0, targetId));
+    for (String address : targetAddresses) {
+      addTarget(address);
     }
+  }
+
+  /** Starts a proxy for the next node ID. */
+  void addTarget(String address) throws IOException {
+    targetAddresses.add(address);
+    listeners.add(startListener("127.0.0.1", 0, listeners.size()));
   }
 
   /**
@@ -82,6 +100,11 @@ final class PeerProxies implements AutoCloseable {
   synchronized void blockLinks(BiPredicate<Integer, Integer> links) {
     blockedLinks = links;
     notifyAll();
+  }
+
+  /** Replaces the delay: each message on links arrives duration later. */
+  void delayLinks(BiPredicate<Integer, Integer> links, Duration duration) {
+    delay = new Delay(links, duration);
   }
 
   /** Loses the messages that match filter on every link, or none if filter is null. */
@@ -173,20 +196,41 @@ final class PeerProxies implements AutoCloseable {
 
   private void relayMessages(InputStream source, Socket target, int sourceId, int targetId)
       throws IOException, InterruptedException {
-    try (target) {
+    // The thread starts with the first delayed message.
+    try (target;
+        ExecutorService delayedWriter = Executors.newSingleThreadExecutor(THREAD_FACTORY)) {
       var input = new DataInputStream(new BufferedInputStream(source, BUFFER_BYTES));
       var output =
           new DataOutputStream(new BufferedOutputStream(target.getOutputStream(), BUFFER_BYTES));
+      Future<?> lastDelayedWrite = Futures.immediateVoidFuture();
       while (true) {
         byte[] message = new byte[input.readInt()];
         input.readFully(message);
         waitWhileBlocked(sourceId, targetId);
         byte[] filtered = sourceId < 0 || targetId < 0 ? message : filterFrame(message);
-        output.writeInt(filtered.length);
-        output.write(filtered);
-        output.flush();
+        Delay current = delay;
+        long delayNanos =
+            current.links().test(sourceId, targetId) ? current.duration().toNanos() : 0;
+        long dueNanos = System.nanoTime() + delayNanos;
+        if (delayNanos == 0 && lastDelayedWrite.isDone()) {
+          writeMessage(output, filtered);
+        } else {
+          lastDelayedWrite =
+              delayedWriter.submit(
+                  () -> {
+                    TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+                    writeMessage(output, filtered);
+                    return null;
+                  });
+        }
       }
     }
+  }
+
+  private static void writeMessage(DataOutputStream output, byte[] message) throws IOException {
+    output.writeInt(message.length);
+    output.write(message);
+    output.flush();
   }
 
   /** An empty message only acknowledges data. */
@@ -229,16 +273,15 @@ final class PeerProxies implements AutoCloseable {
   }
 
   private static void startThread(SocketTask task) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("peer-proxy")
-        .start(
+    THREAD_FACTORY
+        .newThread(
             () -> {
               try {
                 task.run();
               } catch (IOException | InterruptedException e) {
                 logger.debug("A proxy socket closed: {}", e.toString());
               }
-            });
+            })
+        .start();
   }
 }

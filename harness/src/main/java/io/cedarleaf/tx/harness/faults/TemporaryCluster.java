@@ -19,15 +19,13 @@ public final class TemporaryCluster implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Path directory;
-  private final LocalCluster.Settings settings;
   private final Thread ownerThread = Thread.currentThread();
   private final CountDownLatch closed = new CountDownLatch(1);
-  private volatile LocalCluster cluster;
+  private final LocalCluster cluster;
   private volatile boolean deletesDirectory;
 
   /** Starts no node. commandName becomes part of the directory's name. */
   public TemporaryCluster(String commandName, LocalCluster.Settings settings) throws IOException {
-    this.settings = settings;
     directory = Files.createTempDirectory("cedartx-" + commandName + "-");
     cluster = new LocalCluster(directory, settings);
     Runtime.getRuntime().addShutdownHook(new Thread(this::handleShutdown));
@@ -39,11 +37,6 @@ public final class TemporaryCluster implements AutoCloseable {
 
   public LocalCluster getCluster() {
     return cluster;
-  }
-
-  /** Replaces the result of getCluster with one that has count more nodes than at the start. */
-  public void addNodes(int count) throws IOException {
-    cluster = new LocalCluster(directory, settings.withNodeCount(settings.nodeCount() + count));
   }
 
   public void deleteDirectoryOnClose() {

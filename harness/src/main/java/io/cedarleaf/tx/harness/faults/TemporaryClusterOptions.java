@@ -25,8 +25,19 @@ final class TemporaryClusterOptions {
       List<String> jvmOptions,
       OutputOptions output)
       throws IOException {
+    return createCluster(commandName, nodeCount, shardCount, jvmOptions, List.of(), output);
+  }
+
+  TemporaryCluster createCluster(
+      String commandName,
+      int nodeCount,
+      int shardCount,
+      List<String> jvmOptions,
+      List<String> nodeOptions,
+      OutputOptions output)
+      throws IOException {
     int port = basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(nodeCount));
-    var settings = new LocalCluster.Settings(nodeCount, shardCount, port, jvmOptions, List.of());
+    var settings = new LocalCluster.Settings(nodeCount, shardCount, port, jvmOptions, nodeOptions);
     var temporary = new TemporaryCluster(commandName, settings);
     output
         .getErr()

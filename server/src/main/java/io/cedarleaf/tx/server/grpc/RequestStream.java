@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.grpc;
 
-import io.cedarleaf.tx.api.proto.Response;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -19,6 +18,7 @@ import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
 import com.linecorp.armeria.common.stream.SubscriptionOption;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.Headers;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.request.CallMemory;
 import io.cedarleaf.tx.server.runtime.RequestDispatcher;

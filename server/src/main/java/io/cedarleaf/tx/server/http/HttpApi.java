@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.http;
 
-import io.cedarleaf.tx.api.proto.ClusterMap;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
@@ -21,6 +20,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;

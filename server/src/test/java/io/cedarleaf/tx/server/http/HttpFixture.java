@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.http;
 
-import io.cedarleaf.tx.api.proto.ClusterMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.TextFormat;
@@ -8,6 +7,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.RequestValidator;

@@ -106,11 +106,11 @@ final class Call {
       return request.hasRead() ? Connection.Kind.DOWNLOAD : Connection.Kind.UPLOAD;
     }
     // Such a page is usually full, and a node that withholds it would have to read it twice.
-    boolean readsLaterPage =
+    boolean readsPage =
         !request.getRead().getCursor().isEmpty()
             || !request.getScan().getCursor().isEmpty()
-            || request.getMaintenance().hasReadPage();
-    return readsLaterPage ? Connection.Kind.DOWNLOAD : Connection.Kind.MAIN;
+            || request.hasReadFeed() || request.getMaintenance().hasReadPage();
+    return readsPage ? Connection.Kind.DOWNLOAD : Connection.Kind.MAIN;
   }
 
   /** Returns the target of the latest send. */

@@ -5,11 +5,8 @@ import java.util.List;
 
 /** The replicas of one shard, and its presumed leader. */
 final class Route {
-  /** A former leader forwards its calls, so only those that have waited this long are resent. */
+  /** A former leader forwards its calls, so they are resent only if it answers none this long. */
   private static final long STALL_NANOS = 500_000_000;
-
-  /** A new leader must have been presumed for this long, since a hint may be outdated. */
-  private static final long TAKEOVER_NANOS = 200_000_000;
 
   /** The presumed leader is first. */
   final List<Node> replicas = new ArrayList<>();
@@ -22,6 +19,9 @@ final class Route {
    * not count, or resends would cause further resends.
    */
   long leaderChangeNanos;
+
+  /** When a node last answered a call that it had forwarded. */
+  long forwardNanos;
 
   /** Replaces the replicas, and keeps the presumed leader if it is one of them. */
   void setReplicas(List<Node> nodes) {
@@ -46,7 +46,7 @@ final class Route {
   /** Returns whether call is stalled, and another node has taken over the shard since its send. */
   boolean hasNewerLeader(Call call, long nowNanos) {
     return call.sentNanos < leaderChangeNanos
-        && nowNanos - leaderChangeNanos >= TAKEOVER_NANOS
+        && nowNanos - Math.max(leaderChangeNanos, forwardNanos) >= STALL_NANOS
         && call.getWaitedNanos(nowNanos) >= STALL_NANOS
         && !replicas.isEmpty()
         && replicas.get(0).isServing()

@@ -137,6 +137,7 @@ final class Router {
     }
     Route route = routes.get(hint.getShard());
     boolean listed = route.replicas.contains(leader);
+    route.forwardNanos = nowNanos;
     if (route.setLeader(leader)) {
       route.leaderChangeNanos = nowNanos;
     }

@@ -182,9 +182,20 @@ class DispatcherTest {
     cluster.advanceMillis(300);
     var leader = LeaderHint.newBuilder().setNodeId(2).setTerm(2);
     cluster.mapResponse = cluster.mapResponse.toBuilder().addLeaders(leader).build();
-    cluster.advanceMillis(500);
+    cluster.advanceMillis(700);
     assertThat(commits).allMatch(CompletableFuture::isDone);
     assertThat(cluster.sends).filteredOn(send -> send.endpoint().equals("n:2")).hasSize(1_000);
+  }
+
+  @Test
+  void leavesCallsAtAFormerLeaderThatForwardsThem() {
+    startCommits(cluster.createConnectedClient(), 1_000);
+    var forwarded = COMMITTED.toBuilder().setLeaderHint(LeaderHint.newBuilder().setNodeId(2));
+    for (int index = 0; index < 10; index++) {
+      cluster.advanceMillis(300);
+      cluster.respond(cluster.sends.get(index), forwarded.build());
+    }
+    assertThat(cluster.sends).hasSize(1_000);
   }
 
   private static List<CompletableFuture<Outcome>> startCommits(CedartxClient client, int count) {

@@ -213,6 +213,7 @@ final class Admission {
       refuseRequest(request, createRefusal(queue));
     } else {
       queue.waitingRequests.add(request);
+      overload.recordWaitingRequest(request.getLatestStartNanos() - request.arrivalNanos);
       addDeadline(request);
     }
   }

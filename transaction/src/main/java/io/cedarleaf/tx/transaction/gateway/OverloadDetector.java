@@ -3,24 +3,48 @@ package io.cedarleaf.tx.transaction.gateway;
 /**
  * Tells overload from a backlog. A stall, latency or a cold leader also makes requests wait, but
  * only under overload do they keep accumulating while congested leaders work at full speed.
+ *
+ * <p>A failure also shifts load between loops for a few seconds, which requests can wait out. So
+ * shedding starts only when the backlog is about to use up their timeouts. Times are in periods of
+ * {@link CreditQueue#PERIOD_NANOS}. See journal/drill.md.
  */
 final class OverloadDetector {
-  /** The wait, in periods, that may accumulate under congestion. */
-  private static final double MAX_DELAY_PERIODS = 3;
+  /** The wait that may accumulate under congestion in any case. */
+  private static final double MIN_DELAY_PERIODS = 3;
+
+  /** The part of the longest permitted wait that the projected backlog may take. */
+  private static final double MAX_WAIT_SHARE = 2.0 / 3;
+
+  /** How far ahead the growth of the last two periods is projected. */
+  private static final int HORIZON_PERIOD_COUNT = 24;
+
+  /** Two periods in a row below this part of the peak rate are a stall, such as a failover. */
+  private static final double STALL_SHARE = 0.25;
+
+  /** For this long after a stall, clients move their backlog, and the peak rate is too low. */
+  private static final int BACKLOG_PERIOD_COUNT = 12;
 
   private static final double PEAK_DECAY_PER_PERIOD = 0.95;
 
   /** Overload ends after this many periods without a refusal. */
   private static final int QUIET_PERIOD_COUNT = 4;
 
+  /** For this long after a refusal, clients may hide the overload by shedding load themselves. */
+  private static final int RELAPSE_PERIOD_COUNT = 40;
+
   private boolean congested;
   private int lastWaitingCount;
+  private int lastFinishedCount;
+  private double lastGrowthPeriods;
   private double peakFinishedCount = 1;
   private double delayPeriods;
-  private int remainingPeriodCount;
+  private long maxWaitNanos;
+  private long periodNumber;
+  private long stallPeriodNumber = -BACKLOG_PERIOD_COUNT;
+  private long refusalPeriodNumber = -RELAPSE_PERIOD_COUNT;
 
   boolean isOverloaded() {
-    return remainingPeriodCount > 0;
+    return periodNumber - refusalPeriodNumber < QUIET_PERIOD_COUNT;
   }
 
   /** Notes that a congested and warm leader has answered a request. */
@@ -28,24 +52,49 @@ final class OverloadDetector {
     congested = true;
   }
 
+  /** Notes that a request has entered a queue, in which it may stay for permittedWaitNanos. */
+  void recordWaitingRequest(long permittedWaitNanos) {
+    maxWaitNanos = Math.max(maxWaitNanos, permittedWaitNanos);
+  }
+
   void recordRefusal() {
-    remainingPeriodCount = QUIET_PERIOD_COUNT;
+    refusalPeriodNumber = periodNumber;
   }
 
   /** finishedCount requests were answered in the period, and waitingCount wait at its end. */
   void finishPeriod(int finishedCount, int waitingCount) {
+    periodNumber++;
     peakFinishedCount =
         Math.max(Math.max(1, finishedCount), peakFinishedCount * PEAK_DECAY_PER_PERIOD);
+    if (waitingCount > 0
+        && Math.max(finishedCount, lastFinishedCount) < STALL_SHARE * peakFinishedCount) {
+      // mutation flow-backlog-after-stall: delete statement
+      stallPeriodNumber = periodNumber;
+    }
     double growthPeriods = (waitingCount - lastWaitingCount) / peakFinishedCount;
-    if (growthPeriods < 0 || (congested && 2 * finishedCount >= peakFinishedCount)) {
+    boolean followsStall = periodNumber - stallPeriodNumber < BACKLOG_PERIOD_COUNT;
+    boolean isSaturated = congested && !followsStall && 2 * finishedCount >= peakFinishedCount;
+    if (growthPeriods < 0 || isSaturated) {
       delayPeriods = waitingCount == 0 ? 0 : Math.max(0, delayPeriods + growthPeriods);
     }
-    remainingPeriodCount = Math.max(0, remainingPeriodCount - 1);
-    if (delayPeriods > MAX_DELAY_PERIODS) {
+    if (isSaturated
+        && growthPeriods > 0
+        && delayPeriods > MIN_DELAY_PERIODS
+        && !canWaitOutBacklog(Math.min(growthPeriods, lastGrowthPeriods))) {
       delayPeriods = 0;
       recordRefusal();
     }
     lastWaitingCount = waitingCount;
+    lastFinishedCount = finishedCount;
+    lastGrowthPeriods = growthPeriods;
     congested = false;
+    maxWaitNanos = 0;
+  }
+
+  private boolean canWaitOutBacklog(double growthPeriods) {
+    double projectedPeriods =
+        delayPeriods + HORIZON_PERIOD_COUNT * Math.max(0, growthPeriods);
+    return periodNumber - refusalPeriodNumber >= RELAPSE_PERIOD_COUNT
+        && projectedPeriods * CreditQueue.PERIOD_NANOS < MAX_WAIT_SHARE * maxWaitNanos;
   }
 }

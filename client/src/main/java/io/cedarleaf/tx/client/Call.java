@@ -109,7 +109,8 @@ final class Call {
     boolean readsPage =
         !request.getRead().getCursor().isEmpty()
             || !request.getScan().getCursor().isEmpty()
-            || request.hasReadFeed() || request.getMaintenance().hasReadPage();
+            || request.hasReadFeed()
+            || request.getMaintenance().hasReadPage();
     return readsPage ? Connection.Kind.DOWNLOAD : Connection.Kind.MAIN;
   }
 

@@ -148,7 +148,14 @@ final class FeedGateway {
     if (request.getMaxLagSeconds() == 0) {
       options.setMaxLagSeconds(Limits.DEFAULT_FEED_LAG_SECONDS);
     }
-    callAndListFeeds(client, FeedCall.newBuilder().setName(request.getName()).setCreate(options));
+    FeedCall.Builder call = FeedCall.newBuilder().setName(request.getName());
+    // The feed starts at the latest of the shards' timestamps. The second round raises every floor
+    // to that, or a later abort on another shard could be ordered before the start.
+    callShards(
+        client,
+        listShards(),
+        call.clone().setCreate(options),
+        _ -> callAndListFeeds(client, call.setResolve(Empty.getDefaultInstance())));
   }
 
   /**

@@ -92,8 +92,7 @@ final class OverloadDetector {
   }
 
   private boolean canWaitOutBacklog(double growthPeriods) {
-    double projectedPeriods =
-        delayPeriods + HORIZON_PERIOD_COUNT * Math.max(0, growthPeriods);
+    double projectedPeriods = delayPeriods + HORIZON_PERIOD_COUNT * Math.max(0, growthPeriods);
     return periodNumber - refusalPeriodNumber >= RELAPSE_PERIOD_COUNT
         && projectedPeriods * CreditQueue.PERIOD_NANOS < MAX_WAIT_SHARE * maxWaitNanos;
   }

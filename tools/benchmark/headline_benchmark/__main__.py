@@ -7,7 +7,6 @@ import argparse
 import json
 import math
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -18,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from .cluster import NODE_COUNT, Node, pin_command
+from .output import format_lines, select_summary
 from .phase import Phase, measure_phase, sleep_until, summarize_phase
 
 CHECKOUT = Path(__file__).resolve().parents[3]
@@ -27,6 +27,7 @@ LOOKUP_SECONDS = 4
 # The timeline covers only whole seconds.
 MARGIN_SECONDS = 3
 VOID_EXIT_CODE = 3
+RAM_DISK_DIRECTORY = "/dev/shm"
 # A growing heap, or a counters file on the nodes' busy disk, would stall the generator.
 GENERATOR_JVM_OPTIONS = "-Xms12g -Xmx12g -XX:+PerfDisableSharedMem"
 
@@ -46,10 +47,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--phase-seconds", type=int, default=60, help="the length of each measured phase")
     add("--phases", type=int, default=1, help="consecutive phases with all nodes up")
     add("--no-kill", action="store_true", help="omit the failover and the phase after it")
+    add("--ram-disk", action="store_true", help=f"keep the nodes' data in {RAM_DISK_DIRECTORY}")
+    add("--generator-threads", type=int, default=4, help="sending threads, each with its client")
     add("--server-checkout", type=Path, default=CHECKOUT, help="the checkout that runs the nodes")
     add("--base-port", type=int, default=7400, help="the client port of node 0")
     add("--output-directory", type=Path, help="a new directory that keeps the logs and results")
-    add("--details", action="store_true", help="also print CPU by thread, and events, per save")
+    add("--details", action="store_true", help="print every figure before the summary")
     for target in ["jvm", "node", "generator"]:
         add(f"--{target}-option", action="append", default=[], help="repeatable")
     arguments = parser.parse_args()
@@ -70,8 +73,19 @@ class Benchmark:
         self.timeline_file = directory / "timeline"
         cpus, cores = arguments.cpus, arguments.cores
         self.generator_cpus = cpus[NODE_COUNT * cores :]
+        data_root = cleanup.enter_context(
+            tempfile.TemporaryDirectory(
+                prefix="data-", dir=RAM_DISK_DIRECTORY if arguments.ram_disk else directory
+            )
+        )
         self.nodes = [
-            Node(index, cpus[index * cores : (index + 1) * cores], arguments.base_port, directory)
+            Node(
+                index,
+                cpus[index * cores : (index + 1) * cores],
+                arguments.base_port,
+                directory,
+                Path(data_root),
+            )
             for index in range(NODE_COUNT)
         ]
         self.endpoints_option = "--endpoints=" + ",".join(n.client_address for n in self.nodes)
@@ -88,7 +102,6 @@ class Benchmark:
         cedartx = arguments.server_checkout.resolve() / "bin/cedartx"
         for launcher in [cedartx, CHECKOUT / "bin/cedartx"]:  # Builds it if necessary.
             subprocess.check_output([launcher, "--version"])
-        self.cleanup.callback(shutil.rmtree, self.directory / "data", ignore_errors=True)
         self.nodes[0].request_founding(cedartx)
         for node in self.nodes:
             node.start_process(cedartx, self.nodes, arguments.jvm_option, arguments.node_option)
@@ -108,6 +121,7 @@ class Benchmark:
             f"--profile={arguments.profile}",
             f"--rate={arguments.rate}",
             f"--users={arguments.users}",
+            f"--threads={arguments.generator_threads}",
             "--preload",
             f"--warm-up={arguments.warm_up_seconds}s",
             f"--duration={seconds}s",
@@ -137,7 +151,7 @@ class Benchmark:
         for index in range(arguments.phases):
             name = "all_up" if arguments.phases == 1 else f"all_up_{index + 1}"
             end_time = start_time + arguments.phase_seconds
-            phases.append(measure_phase(name, self.nodes, start_time, end_time))
+            phases.append(measure_phase(name, self.nodes, generator.pid, start_time, end_time))
             start_time = end_time
         report_options = []
         if not arguments.no_kill:
@@ -148,7 +162,7 @@ class Benchmark:
             start_time += LOOKUP_SECONDS + FAILOVER_SECONDS
             survivors = [node for node in self.nodes if node is not target]
             end_time = start_time + arguments.phase_seconds
-            phases.append(measure_phase("one_down", survivors, start_time, end_time))
+            phases.append(measure_phase("one_down", survivors, generator.pid, start_time, end_time))
         result = json.loads(generator.communicate()[0])
         report_options += [f"--window={p.name}={p.start_time}-{p.end_time}" for p in phases]
         report = self.run_command("report", self.timeline_file, "--seconds", *report_options)
@@ -170,12 +184,6 @@ class Benchmark:
         return lines
 
 
-def format_value(value: object) -> str:
-    if isinstance(value, float):
-        return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
-    return str(value)
-
-
 def main() -> int:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -189,9 +197,9 @@ def main() -> int:
         benchmark.start_cluster()
         lines = benchmark.run_phases()
         (directory / "result.json").write_text(json.dumps(lines, indent=2))
-    for title, fields in lines.items():
-        if arguments.details or not title.endswith(("thread_cpu_us", "events")):
-            print(f"{title}:", *(f"{name}={format_value(value)}" for name, value in fields.items()))
+    if arguments.details:
+        print(format_lines(lines), end="\n\n")
+    print(format_lines(select_summary(lines)))
     if not lines["whole_run"]["verified"]:
         return 1
     return VOID_EXIT_CODE if any(fields.get("void") for fields in lines.values()) else 0

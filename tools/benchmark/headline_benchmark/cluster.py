@@ -20,7 +20,9 @@ def pin_command(cpus: list[int], *command: str | Path) -> list[str]:
 class Node:
     """Runs with the defaults of a machine that has only its cores, and 4 GiB for each."""
 
-    def __init__(self, node_id: int, cpus: list[int], base_port: int, directory: Path) -> None:
+    def __init__(
+        self, node_id: int, cpus: list[int], base_port: int, directory: Path, data_root: Path
+    ) -> None:
         self.node_id = node_id
         self.cpus = cpus
         self.client_address = f"127.0.0.1:{base_port + node_id}"
@@ -28,7 +30,7 @@ class Node:
         self.log_file = directory / f"node-{node_id}.log"
         self.jvm_log_file = directory / f"node-{node_id}-jvm.log"
         self.pid_file = directory / f"node-{node_id}.pid"
-        self.data_directory = directory / "data" / f"node-{node_id}"
+        self.data_directory = data_root / f"node-{node_id}"
         self.process: subprocess.Popen[bytes]
 
     def request_founding(self, cedartx: Path) -> None:

@@ -265,6 +265,7 @@ components:
         end: {type: string, description: The lowest item above a range. No bound if empty.}
         through: {$ref: '#/components/schemas/Entry', description: trim needs this or keep_newest.}
         keep_newest: {type: integer, minimum: 0, maximum: 100000}
+        ttl_seconds: {type: integer, minimum: 1, maximum: 315360000, description: For put. Deletes the value this long after the commit.}
         prefix: {type: string, description: For delete_range and check_range. Empty if omitted.}
         snapshot: {$ref: '#/components/schemas/Int64', description: 'Required for check_range, which also needs the header cedartx-cluster-id.'}
     Commit:
@@ -364,6 +365,8 @@ components:
         value_base64: {type: string, contentEncoding: base64}
         entries: {type: array, items: {$ref: '#/components/schemas/Entry'}}
         cursor: {type: string, description: Set if the log has older entries.}
+        expires_at: {$ref: '#/components/schemas/Decimal', description: The timestamp after which a value with a TTL is deleted.}
+        ttl_seconds: {type: integer, description: The time from the snapshot to expires_at.}
         unchanged: {type: boolean, description: With lists_all_keys. The content is omitted.}
         has_newer_entries: {type: boolean, description: For a read with after.}
         truncated: {type: boolean, description: Entries that followed after may have been removed.}
@@ -422,6 +425,7 @@ components:
         item: {type: string}
         value: {type: string}
         value_base64: {type: string, contentEncoding: base64}
+        expires_at: {$ref: '#/components/schemas/Decimal'}
         value_lost: {type: boolean, description: Replaces a value that was damaged beyond repair.}
         delta: {$ref: '#/components/schemas/Decimal'}
         step_index: {type: integer}

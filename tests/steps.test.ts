@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { generateId, type Step, toDate } from "../clients/typescript/src/index.js";
 import { createCheckedClient } from "./checked-client.js";
-import { createClient, createKey, endpoints } from "./cluster.js";
+import { createClient, createKey, endpoints, waitUntil } from "./cluster.js";
 import { runCedartx } from "./commands.js";
 
 const client = createCheckedClient();
@@ -81,6 +81,21 @@ test("the client and the command date a commit", async () => {
   assert.equal(Date.parse((await runCedartx("date", commit_timestamp)).trim()), commitMillis);
 });
 
+test("a value reports its TTL, and is deleted after it", async () => {
+  const { partition } = createKey();
+  const transaction = client.begin();
+  transaction.put({ partition, item: "a" }, "text", "any", { ttlSeconds: 3600 });
+  const { commit_timestamp } = await (await client.resume(await transaction.stage())).commit();
+  await runDataCommand("put", partition, "b", "--value=x", "--expected-version=any", "--ttl=1s");
+
+  await waitUntil("b expires", async () => (await client.scan(partition)).records.length === 1);
+  const [record] = (await client.scan(partition, { reverse: true })).records;
+  assert.ok(record?.kind === "value" && record.expires_at && record.ttl_seconds);
+  assert.equal(toDate(record.expires_at).getTime() - toDate(commit_timestamp).getTime(), 3_600_000);
+  assert.ok(record.ttl_seconds > 3400 && record.ttl_seconds <= 3600);
+  assert.match(await runDataCommand("get", partition, "a"), /expires_at=\d+ ttl_seconds=3\d{3}\n/);
+});
+
 test("an invalid step is refused with the name of its field", async () => {
   const position = { commit_timestamp: "5", transaction_id: generateId(), step_index: 0 };
   const cases: [object, RegExp][] = [
@@ -96,6 +111,11 @@ test("an invalid step is refused with the name of its field", async () => {
     [{ op: "check_range", snapshot: "5", start: "b", end: "a" }, /steps\[0\]\.start is above end/],
     [{ op: "delete_range", start: "b", end: "a" }, /steps\[0\]\.start is above end/],
     [{ op: "delete_range", item: "a" }, /steps\[0\]\.item does not apply/],
+    ...[0, -1].map((ttl_seconds): [object, RegExp] => [
+      { op: "put", value: "", expected_version: "any", ttl_seconds },
+      /steps\[0\]\.ttl_seconds is/,
+    ]),
+    [{ op: "add", delta: 1, ttl_seconds: 1 }, /ttl_seconds does not apply/],
     [{ op: "append", value: "", keep_newest: 1 }, /keep_newest does not apply/],
   ];
   for (const [step, message] of cases)

@@ -41,7 +41,7 @@ export type Change =
   | { op: "delete_range"; partition: string; start: string; end: string }
   | (Required<Key> &
       (
-        | ({ op: "put" } & ChangedValue)
+        | ({ op: "put"; expires_at?: string } & ChangedValue)
         | { op: "delete" }
         | { op: "add"; delta: string }
         | ({ op: "append"; step_index: number } & ChangedValue)

@@ -24,6 +24,7 @@ import type {
   Key,
   KeyRecord,
   EntryPosition,
+  PutOptions,
   RangeStep,
   ReadResult,
   Step,
@@ -171,12 +172,14 @@ export class Transaction {
     key: Key,
     value: string | Uint8Array,
     expectedVersion = this.#buffer.getExpectedVersion(key),
+    options: PutOptions = {},
   ): void {
     this.#addStep({
       op: "put",
       ...copyKey(key),
       ...encodeValue(value),
       expected_version: expectedVersion,
+      ...normalizeOptions(options, ["ttl_seconds"]),
     });
   }
 

@@ -25,7 +25,7 @@ export interface CounterBounds {
 
 export type KeyStep = Key &
   (
-    | ({ op: "put"; expected_version: Version } & Value)
+    | ({ op: "put"; expected_version: Version; ttl_seconds?: number } & Value)
     | { op: "delete" | "check"; expected_version: Version }
     | ({ op: "add"; delta: Int64 } & CounterBounds)
     | ({ op: "append" } & Value)
@@ -66,6 +66,20 @@ export interface EntryPosition {
 /** An entry is also its position. A transaction's own appends have only a value. */
 export type LogEntry = Value & EntryPosition;
 
+/** Set for a stored value with a TTL. */
+export interface Expiry {
+  /** The timestamp after which the value is deleted. */
+  expires_at?: string;
+  /** The remaining time at the read's snapshot. */
+  ttl_seconds?: number;
+}
+
+export interface PutOptions {
+  /** Deletes the value this long after the commit, unless it is replaced first. */
+  ttlSeconds?: number;
+  ttl_seconds?: number;
+}
+
 export type KeyRecord = Required<Key> & {
   version: Version;
   /** For a read with after: a trim or a deletion may have removed entries that followed it. */
@@ -73,7 +87,7 @@ export type KeyRecord = Required<Key> & {
   unchanged?: never;
 } & (
     | { kind: "absent" }
-    | ({ kind: "value" } & Value)
+    | ({ kind: "value" } & Value & Expiry)
     | { kind: "counter"; value: string }
     | { kind: "log"; entries: LogEntry[]; cursor?: string; has_newer_entries?: true }
   );

@@ -49,7 +49,7 @@
       <validValue name="PROTOBUF">6</validValue>
     </enum>
     <enum name="EffectType" encodingType="uint8">
-      <validValue name="VALUE" description="operand is the version that it replaces.">1</validValue>
+      <validValue name="VALUE" description="operand is the version that it replaces, or the maximum int64 if that has a TTL.">1</validValue>
       <validValue name="TOMBSTONE">2</validValue>
       <validValue name="DELTA" description="operand is the amount. value is a cedartx.v1.Step with only minimum and maximum.">3</validValue>
       <validValue name="LOG_ENTRY" description="operand is the step index.">4</validValue>
@@ -57,6 +57,8 @@
       <validValue name="CHECK_RANGE" description="The keys from key up to the EncodedKey in value. Before 0.8.0, value is empty and key is a prefix.">6</validValue>
       <validValue name="TRIM" description="value is the cedartx.v1.EntryPosition of the last removed entry. Without a commit_timestamp, that is an entry of this transaction.">7</validValue>
       <validValue name="DELETE_RANGE" description="The keys from key up to the EncodedKey in value. Those that the transaction names have their own effects.">8</validValue>
+      <validValue name="EXPIRY" description="The next effect is a VALUE, whose expires_at is its timestamp plus operand.">9</validValue>
+      <validValue name="REMOVE_EXPIRY" description="operand is the expires_at of the value that the key's other effects replace.">10</validValue>
     </enum>
     <set name="ResolveFlags" encodingType="uint8">
       <choice name="isFinal" description="The status record is final, so the staged intents go too.">0</choice>

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.api;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
@@ -18,5 +20,11 @@ public final class CommitTimes {
 
   public static Instant toInstant(long timestamp) {
     return Instant.EPOCH.plus(toEpochMicros(timestamp), ChronoUnit.MICROS);
+  }
+
+  /** Returns the seconds from snapshot to expiresAt, rounded up, or 0 if that has passed. */
+  public static long computeRemainingSeconds(long expiresAt, long snapshot) {
+    return LongMath.divide(
+        Math.max(0, expiresAt - snapshot), UNITS_PER_MICROSECOND * 1_000_000, RoundingMode.CEILING);
   }
 }

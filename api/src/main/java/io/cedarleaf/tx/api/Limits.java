@@ -41,6 +41,7 @@ public final class Limits {
   public static final int DEFAULT_TIMEOUT_MILLIS = 5_000;
   public static final int MAX_TIMEOUT_MILLIS = 60_000;
   public static final int MAX_WAIT_MILLIS = 30_000;
+  public static final int MAX_TTL_SECONDS = 3_650 * 24 * 60 * 60;
 
   /** For one transaction on one shard. */
   public static final int MAX_DELETED_RANGE_COUNT = 100;

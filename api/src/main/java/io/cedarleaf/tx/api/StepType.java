@@ -22,7 +22,8 @@ public enum StepType {
       DiskEffect.GROWS,
       Field.ITEM,
       Field.VALUE,
-      Field.EXPECTED_VERSION),
+      Field.EXPECTED_VERSION,
+      Field.TTL),
   DELETE(
       Access.EXCLUSIVE, RecordKind.ABSENT, DiskEffect.DELETES, Field.ITEM, Field.EXPECTED_VERSION),
   ADD(
@@ -53,6 +54,7 @@ public enum StepType {
     EXPECTED_VERSION,
     SNAPSHOT,
     DIGEST,
+    TTL,
     /** minimum and maximum. */
     BOUNDS,
     /** through or keep_newest. */

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +29,22 @@ public final class Steps {
         .setValue(value)
         .setExpectedVersion(expectedVersion)
         .build();
+  }
+
+  /** Like put, for a value that is deleted ttl after the commit. ttl is rounded up to seconds. */
+  public static Step put(Key key, ByteString value, Version expectedVersion, Duration ttl) {
+    Limits.checkLimit("ttl_seconds", ttl.toSeconds(), Limits.MAX_TTL_SECONDS);
+    if (ttl.isNegative() || ttl.isZero()) {
+      throw createInvalidTtl(ttl.toSeconds());
+    }
+    int ttlSeconds = (int) ttl.toSeconds() + (ttl.toNanosPart() == 0 ? 0 : 1);
+    return put(key, value, expectedVersion).toBuilder().setTtlSeconds(ttlSeconds).build();
+  }
+
+  public static InvalidRequestException createInvalidTtl(long ttlSeconds) {
+    return InvalidRequestException.createInvalid(
+        "ttl_seconds is %d; expected 1 to %d, or none for a value that does not expire"
+            .formatted(ttlSeconds, Limits.MAX_TTL_SECONDS));
   }
 
   public static Step delete(Key key, Version expectedVersion) {

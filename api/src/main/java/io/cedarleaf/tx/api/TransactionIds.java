@@ -22,6 +22,11 @@ public final class TransactionIds {
   private static final Pattern UUID_PATTERN =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
+  /** In an expiry's ID, these replace the 58 random bits. */
+  private static final long EXPIRY_HIGH_BITS = 0x7E5E;
+
+  private static final long EXPIRY_LOW_BITS = 0xBE5E_BE5E_BE5E_0000L;
+
   private TransactionIds() {}
 
   /** Returns a version 7 UUID, with 58 random bits, whose home is the shard of partition. */
@@ -29,6 +34,21 @@ public final class TransactionIds {
       String partition, long epochMillis, RandomGenerator random) {
     long high = epochMillis << 16 | 0x7000 | random.nextInt(0x1000);
     long low = (random.nextLong() >>> 2 | Long.MIN_VALUE) & ~0xFFFFL;
+    return placeId(partition, high, low);
+  }
+
+  /** Returns the ID of a transaction that deletes expired values on the shard of partition. */
+  public static TransactionId createExpiryId(String partition, long epochMillis) {
+    return placeId(partition, epochMillis << 16 | EXPIRY_HIGH_BITS, EXPIRY_LOW_BITS);
+  }
+
+  public static boolean isExpiryId(TransactionId id) {
+    return (id.getHigh() & 0xFFFF) == EXPIRY_HIGH_BITS
+        && (id.getLow() & ~0xFFFFL) == EXPIRY_LOW_BITS;
+  }
+
+  /** Sets the last 16 bits of low, so that the ID has the slot of partition. */
+  private static TransactionId placeId(String partition, long high, long low) {
     int offset = Sharding.getSlot(partition) - Sharding.getSlot(createId(high, low));
     return createId(high, low | (offset & 0xFFFF));
   }

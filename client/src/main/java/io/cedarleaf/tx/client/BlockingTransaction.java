@@ -75,6 +75,14 @@ public final class BlockingTransaction {
     transaction.put(key, value, expectedVersion);
   }
 
+  public void put(Key key, ByteString value, Duration ttl) {
+    transaction.put(key, value, ttl);
+  }
+
+  public void put(Key key, ByteString value, Version expectedVersion, Duration ttl) {
+    transaction.put(key, value, expectedVersion, ttl);
+  }
+
   public void delete(Key key) {
     transaction.delete(key);
   }

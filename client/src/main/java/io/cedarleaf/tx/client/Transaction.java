@@ -142,6 +142,15 @@ public final class Transaction {
     addStep(Steps.put(key, value, expectedVersion));
   }
 
+  /** Like put, for a value that is deleted ttl after the commit, unless it is replaced first. */
+  public synchronized void put(Key key, ByteString value, Duration ttl) {
+    put(key, value, buffer.getExpectedVersion(key), ttl);
+  }
+
+  public void put(Key key, ByteString value, Version expectedVersion, Duration ttl) {
+    addStep(Steps.put(key, value, expectedVersion, ttl));
+  }
+
   /** Deletes a key that this transaction has read, or has already given a condition. */
   public synchronized void delete(Key key) {
     delete(key, buffer.getExpectedVersion(key));

@@ -32,7 +32,7 @@ final class WriteOverlay {
     for (Step step : steps) {
       result =
           switch (StepType.of(step)) {
-            case PUT -> result.setKind(RecordKind.VALUE).setValue(step.getValue());
+            case PUT -> result.setKind(RecordKind.VALUE).setValue(step.getValue()).clearExpiresAt();
             case DELETE, DELETE_RANGE ->
                 result.clear().setKey(record.getKey()).setVersion(record.getVersion());
             case ADD ->

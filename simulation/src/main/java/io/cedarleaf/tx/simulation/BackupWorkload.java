@@ -4,6 +4,7 @@ import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import com.google.common.collect.Maps;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -128,7 +129,10 @@ final class BackupWorkload {
                     .formatted(backup.snapshot(), stored, call));
           }
         });
-    if (outcomes.values().stream().anyMatch(outcome -> outcome.getCommitTimestamp() != 0)) {
+    if (outcomes.values().stream()
+        .anyMatch(
+            outcome ->
+                outcome.getCommitTimestamp() != 0 && !TransactionIds.isExpiryId(outcome.getId()))) {
       throw new SimulationFailure("a backup has commits that the history lacks: " + outcomes);
     }
   }

@@ -5,10 +5,13 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
@@ -101,10 +104,17 @@ final class RestoreRun {
   private void compareRecord(KeyRecord expected) {
     var request = Request.newBuilder();
     request.getReadBuilder().addKeys(expected.getKey()).setEntryLimit(Limits.MAX_PAGE_SIZE);
-    // Only a backup has trimmed_through, so compareSecondBackup checks that.
-    requireEqual(
-        List.of(expected.toBuilder().clearTrimmedThrough().build()),
-        executeRequest(request).getReadResult().getRecordsList());
+    ReadResult result = executeRequest(request).getReadResult();
+    if (!isDue(expected, result.getSnapshot())
+        || result.getRecords(0).getKind() != RecordKind.ABSENT) {
+      // Only a backup has trimmed_through, so compareSecondBackup checks that.
+      requireEqual(
+          List.of(expected.toBuilder().clearTrimmedThrough().build()), result.getRecordsList());
+    }
+  }
+
+  private static boolean isDue(KeyRecord record, long snapshot) {
+    return record.getExpiresAt() != 0 && record.getExpiresAt() <= snapshot;
   }
 
   private void compareStatus(StoredOutcome expected) {
@@ -117,13 +127,22 @@ final class RestoreRun {
   private void compareSecondBackup() {
     var reader = new BackupReader(cluster, client, random, Duration.ZERO);
     Backup second = cluster.waitFor(reader.readBackup());
-    requireEqual(Set.of(), Sets.symmetricDifference(listContent(backup), listContent(second)));
+    requireEqual(
+        Set.of(),
+        Sets.symmetricDifference(
+            listContent(backup, second.snapshot()), listContent(second, second.snapshot())));
   }
 
-  /** Omits the details of each abort, which expire. */
-  private static Set<Message> listContent(Backup source) {
-    Set<Message> content = new LinkedHashSet<>(source.records());
+  /**
+   * Omits what expires: the details of each abort, the values due at snapshot, and their deletions.
+   */
+  private static Set<Message> listContent(Backup source, long snapshot) {
+    Set<Message> content = new LinkedHashSet<>();
+    source.records().stream().filter(record -> !isDue(record, snapshot)).forEach(content::add);
     for (StoredOutcome outcome : source.outcomes()) {
+      if (TransactionIds.isExpiryId(outcome.getId())) {
+        continue;
+      }
       var abort = Outcome.newBuilder().setReason(outcome.getAbort().getReason());
       content.add(outcome.toBuilder().setAbort(abort).build());
     }

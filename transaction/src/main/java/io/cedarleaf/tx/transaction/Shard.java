@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
@@ -56,6 +57,7 @@ final class Shard implements GroupReplica {
       LoopScratch scratch,
       ShardRpcClient rpcClient,
       TimestampClient timestampClient,
+      Gateway gateway,
       ReplicatedLog log,
       ShardStore store) {
     this.shard = shard;
@@ -73,6 +75,7 @@ final class Shard implements GroupReplica {
         term ->
             new ShardLeader(
                 new Leadership(shard, term, context, rpcClient, timestampClient, log, store, state),
+                gateway,
                 scratch);
   }
 

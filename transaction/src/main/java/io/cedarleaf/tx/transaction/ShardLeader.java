@@ -11,6 +11,7 @@ import io.cedarleaf.tx.transaction.coordinator.ParticipantResolver;
 import io.cedarleaf.tx.transaction.coordinator.SettleRequestHandler;
 import io.cedarleaf.tx.transaction.coordinator.Stager;
 import io.cedarleaf.tx.transaction.coordinator.StatusTable;
+import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.maintenance.AbortDetailEraser;
 import io.cedarleaf.tx.transaction.maintenance.FeedHandler;
@@ -50,6 +51,7 @@ final class ShardLeader {
   private final Maintainer maintainer;
   private final FeedHandler feedHandler;
   private final OutcomePurger purger;
+  private final ValueExpirer expirer;
   private final AbortDetailEraser detailEraser;
   private final Supplier<Proposer> proposers;
   private boolean serving;
@@ -58,7 +60,7 @@ final class ShardLeader {
   /** This leader has no floor, and has requested no oracle timestamp for one. */
   private boolean needsFloor;
 
-  ShardLeader(Leadership leadership, LoopScratch scratch) {
+  ShardLeader(Leadership leadership, Gateway gateway, LoopScratch scratch) {
     this.leadership = leadership;
     this.proposers = leadership.proposals::takeProposer;
     this.validator = new Validator(leadership, scratch.validations);
@@ -72,6 +74,7 @@ final class ShardLeader {
     this.feedHandler = new FeedHandler(leadership);
     this.sweeper = new Sweeper(validator, coordinator, participant, feedHandler);
     this.maintainer = new Maintainer(leadership);
+    this.expirer = new ValueExpirer(leadership, validator.keys, gateway);
     this.purger = new OutcomePurger(leadership);
     this.detailEraser = new AbortDetailEraser(leadership);
   }
@@ -299,6 +302,7 @@ final class ShardLeader {
       validator.expander.tick();
       sweeper.tick();
       purger.tick();
+      expirer.tick();
       // mutation deletion-abort-details: delete statement
       detailEraser.tick();
       leadership.proposals.flush();

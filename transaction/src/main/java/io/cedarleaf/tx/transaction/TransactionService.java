@@ -63,7 +63,7 @@ public final class TransactionService {
     GroupReplica replica =
         group == context.shardMap.getMetadataGroup()
             ? new Oracle(group, context, log, store)
-            : new Shard(group, context, scratch, rpcClient, timestampClient, log, store);
+            : new Shard(group, context, scratch, rpcClient, timestampClient, gateway, log, store);
     replicas.put(group, replica);
     return replica;
   }

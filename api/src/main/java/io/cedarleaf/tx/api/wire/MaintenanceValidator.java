@@ -129,6 +129,7 @@ public final class MaintenanceValidator {
     long version = keyRecord.getVersion().getTimestamp();
     checkPositive("version", version);
     checkLimit("value size in bytes", keyRecord.getValue().size(), Limits.MAX_VALUE_BYTES);
+    RequestValidator.checkNotNegative("expires_at", keyRecord.getExpiresAt());
     if (keyRecord.hasTrimmedThrough()) {
       RequestValidator.validatePosition("trimmed_through", keyRecord.getTrimmedThrough());
       checkLimit(

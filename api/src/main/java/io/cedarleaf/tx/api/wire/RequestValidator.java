@@ -280,6 +280,12 @@ public final class RequestValidator {
     }
     checkLimit(
         "keep_newest", toUnsignedLong(parameters.getKeepNewest()), Limits.MAX_KEPT_ENTRY_COUNT);
+    checkAllowed(type, "ttl_seconds", parameters.hasTtlSeconds(), Field.TTL);
+    long ttlSeconds = toUnsignedLong(parameters.getTtlSeconds());
+    checkLimit("ttl_seconds", ttlSeconds, Limits.MAX_TTL_SECONDS);
+    if (parameters.hasTtlSeconds() && ttlSeconds == 0) {
+      throw Steps.createInvalidTtl(ttlSeconds);
+    }
     checkAllowed(type, "minimum", parameters.hasMinimum(), Field.BOUNDS);
     checkAllowed(type, "maximum", parameters.hasMaximum(), Field.BOUNDS);
     CounterBounds bounds = CounterBounds.NONE.intersect(parameters);

@@ -105,6 +105,8 @@ public final class StepView extends MessageView {
           getScalarParameters().setStart(input.readStringRequireUtf8());
       case Step.END_FIELD_NUMBER << 3 | DELIMITED ->
           getScalarParameters().setEnd(input.readStringRequireUtf8());
+      case Step.TTL_SECONDS_FIELD_NUMBER << 3 | VARINT ->
+          getScalarParameters().setTtlSeconds(input.readUInt32());
       case Step.MINIMUM_FIELD_NUMBER << 3 | VARINT ->
           getScalarParameters().setMinimum(input.readSInt64());
       case Step.MAXIMUM_FIELD_NUMBER << 3 | VARINT ->

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.backup;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
@@ -17,10 +18,13 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.server.json.JsonRecords;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +79,18 @@ final class ImportBatch {
       return index;
     }
 
+    /** A value keeps its time of expiry. If that has passed, it expires in a second. */
+    private Step createPut(KeyRecord content) {
+      if (content.getExpiresAt() == 0) {
+        return Steps.put(getKey(), content.getValue(), expectedVersion);
+      }
+      Duration remaining =
+          Duration.between(Instant.now(), CommitTimes.toInstant(content.getExpiresAt()));
+      long ttlSeconds = Math.clamp(remaining.toSeconds() + 1, 1, Limits.MAX_TTL_SECONDS);
+      return Steps.put(
+          getKey(), content.getValue(), expectedVersion, Duration.ofSeconds(ttlSeconds));
+    }
+
     void addSteps(CommitRequest.Builder commit) {
       KeyRecord content = line.content();
       if (firstEntryIndex == 0 && !expectedVersion.hasAbsent()) {
@@ -83,7 +99,7 @@ final class ImportBatch {
         commit.addSteps(Steps.check(getKey(), expectedVersion));
       }
       switch (content.getKind()) {
-        case VALUE -> commit.addSteps(Steps.put(getKey(), content.getValue(), expectedVersion));
+        case VALUE -> commit.addSteps(createPut(content));
         case COUNTER -> commit.addSteps(Steps.add(getKey(), content.getCounter()));
         default ->
             content
@@ -226,6 +242,7 @@ final class ImportBatch {
     if (existing.getKind() == content.getKind()
         && existing.getValue().equals(content.getValue())
         && existing.getCounter() == content.getCounter()
+        && (existing.getExpiresAt() == 0) == (content.getExpiresAt() == 0)
         && entries.size() <= expectedEntries.size()
         && entries.equals(expectedEntries.subList(0, entries.size()))) {
       if (entries.size() == expectedEntries.size()) {

@@ -5,6 +5,7 @@ import static io.cedarleaf.tx.cli.common.TerminalText.escapeText;
 import static io.cedarleaf.tx.cli.common.TerminalText.quoteText;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -80,6 +81,13 @@ final class TextResponses {
       } else if (!result.getKeysOnly()) {
         appendContent(text, record);
       }
+      if (record.getExpiresAt() != 0) {
+        text.append(" expires_at=")
+            .append(record.getExpiresAt())
+            .append(" ttl_seconds=")
+            .append(
+                CommitTimes.computeRemainingSeconds(record.getExpiresAt(), result.getSnapshot()));
+      }
       text.append('\n');
     }
     return text
@@ -138,7 +146,9 @@ final class TextResponses {
             : "";
     String operand =
         switch (StepType.of(step)) {
-          case PUT, APPEND -> formatValue(step.getValue());
+          case PUT, APPEND ->
+              formatValue(step.getValue())
+                  + (step.hasTtlSeconds() ? " ttl_seconds=" + step.getTtlSeconds() : "");
           case ADD ->
               " delta="
                   + step.getDelta()

@@ -15,9 +15,11 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.api.wire.SnapshotGuard;
+import io.cedarleaf.tx.cli.common.DurationConverter;
 import io.cedarleaf.tx.client.CedartxClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -95,9 +97,18 @@ public abstract class WriteCommand extends DataCommand {
 
     @Mixin private ConditionOption condition;
 
+    @Option(
+        names = "--ttl",
+        converter = DurationConverter.class,
+        paramLabel = "DURATION",
+        description = "Delete the value this long after the commit, such as 30d.")
+    private @Nullable Duration ttl;
+
     @Override
     Step buildStep(Key key, SnapshotGuard guard) throws IOException {
-      return Steps.put(key, value.readValue(), condition.parseVersion(guard));
+      return ttl == null
+          ? Steps.put(key, value.readValue(), condition.parseVersion(guard))
+          : Steps.put(key, value.readValue(), condition.parseVersion(guard), ttl);
     }
   }
 

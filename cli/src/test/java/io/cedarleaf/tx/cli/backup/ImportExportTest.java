@@ -110,6 +110,19 @@ class ImportExportTest {
   }
 
   @Test
+  void importKeepsTimeOfExpiry() throws IOException {
+    runOn(cluster, "put", "expiring", "--value=x", "--expected-version=any", "--ttl=1d")
+        .parseJson();
+    JsonNode original = runOn(cluster, "get", "expiring").parseJson().at("/records/0");
+    Path file = writeFile(original.toString().replace("expiring", "imported"));
+    assertCounts(runOn(cluster, "import", file), 1, 0, 0);
+    assertCounts(runOn(cluster, "import", file), 0, 1, 0);
+
+    JsonNode copy = runOn(cluster, "get", "imported").parseJson().at("/records/0");
+    assertThat(copy.get("ttl_seconds").asLong()).isBetween(86_000L, 86_410L);
+  }
+
+  @Test
   void differentContentIsReplacedOnlyOnRequest() throws IOException {
     runOn(cluster, "add", "different", "--delta", "1").parseJson();
     Path file =

@@ -87,7 +87,10 @@ public final class JsonFeedResponses {
     }
     writer.writeKey(change.getKey());
     switch (change.getOperation()) {
-      case PUT -> writeValue(change);
+      case PUT -> {
+        writeValue(change);
+        writer.writeExpiry(change.getExpiresAt());
+      }
       case APPEND -> {
         writeValue(change);
         json.writeNumberProperty("step_index", change.getStepIndex());

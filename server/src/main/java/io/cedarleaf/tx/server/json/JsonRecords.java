@@ -31,7 +31,16 @@ public final class JsonRecords implements AutoCloseable {
 
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final List<String> RECORD_FIELDS =
-      List.of("partition", "item", "kind", "version", "value", "value_base64", "entries");
+      List.of(
+          "partition",
+          "item",
+          "kind",
+          "version",
+          "value",
+          "value_base64",
+          "entries",
+          "expires_at",
+          "ttl_seconds");
   private static final List<String> ENTRY_FIELDS =
       List.of("value", "value_base64", "commit_timestamp", "transaction_id", "step_index");
 
@@ -97,6 +106,7 @@ public final class JsonRecords implements AutoCloseable {
               switch (name) {
                 case "partition" -> key.setPartition(reader.readString());
                 case "item" -> key.setItem(reader.readString());
+                case "expires_at" -> content.setExpiresAt(reader.readLong());
                 case "kind" -> content.setKind(readKind());
                 case "value" -> content.setValue(readValueOrNumber());
                 case "value_base64" -> content.setValue(reader.readBase64());
@@ -106,18 +116,23 @@ public final class JsonRecords implements AutoCloseable {
               }
             });
     RequestValidator.validateKey(content.setKey(key).getKey(), "item");
+    if ((names.contains("ttl_seconds") || names.contains("expires_at"))
+        && content.getExpiresAt() <= 0) {
+      throw createInvalid(
+          "expires_at must be the timestamp that a read returned; ttl_seconds alone is not imported");
+    }
     if (!names.contains("kind")) {
       content.setKind(names.contains("entries") ? RecordKind.LOG : RecordKind.VALUE);
     }
     switch (content.getKind()) {
       case LOG -> {
-        checkAbsent(names, "a log", "value", "value_base64");
+        checkAbsent(names, "a log", "value", "value_base64", "expires_at");
         if (!names.contains("entries")) {
           throw createInvalid("entries is missing; a log needs an array of them");
         }
       }
       case COUNTER -> {
-        checkAbsent(names, "a counter", "entries", "value_base64");
+        checkAbsent(names, "a counter", "entries", "value_base64", "expires_at");
         content.setCounter(parseCounter(content.getValue().toStringUtf8())).clearValue();
       }
       default -> {

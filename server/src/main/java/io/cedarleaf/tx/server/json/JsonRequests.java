@@ -49,6 +49,7 @@ public final class JsonRequests {
           "snapshot",
           "through",
           "keep_newest",
+          "ttl_seconds",
           "staged");
 
   /** Those of a log entry, so that an entry can be passed as it is. */
@@ -179,6 +180,7 @@ public final class JsonRequests {
                 case "expected_version" -> step.setExpectedVersion(reader.readVersion(guard));
                 case "delta" -> step.setDelta(reader.readLong());
                 case "snapshot" -> step.setSnapshot(reader.readLong());
+                case "ttl_seconds" -> step.setTtlSeconds(reader.readCount(Limits.MAX_TTL_SECONDS));
                 case "minimum" -> step.setMinimum(reader.readLong());
                 case "maximum" -> step.setMaximum(reader.readLong());
                 case "start" -> step.setStart(reader.readString());

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.json;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -202,6 +203,7 @@ public final class JsonResponses {
           json.writeEndObject();
         }
         case "keep_newest" -> json.writeNumberProperty(name, step.getKeepNewest());
+        case "ttl_seconds" -> json.writeNumberProperty(name, step.getTtlSeconds());
         case "start" -> json.writeStringProperty(name, step.getStart());
         case "end" -> json.writeStringProperty(name, step.getEnd());
         case "minimum" -> writeDecimal(name, step.getMinimum());
@@ -218,9 +220,25 @@ public final class JsonResponses {
     writeObjects(
         "records",
         result.getRecordsList(),
-        result.getKeysOnly() ? this::writeRecordHeader : this::writeRecord);
+        result.getKeysOnly()
+            ? this::writeRecordHeader
+            : record -> writeRecordAt(record, result.getSnapshot()));
     writeCursor(result.getCursor());
     writeFlag("lists_all_keys", result.getListsAllKeys());
+  }
+
+  private void writeRecordAt(KeyRecord record, long snapshot) {
+    writeRecord(record);
+    if (record.getExpiresAt() != 0) {
+      json.writeNumberProperty(
+          "ttl_seconds", CommitTimes.computeRemainingSeconds(record.getExpiresAt(), snapshot));
+    }
+  }
+
+  void writeExpiry(long expiresAt) {
+    if (expiresAt != 0) {
+      writeDecimal("expires_at", expiresAt);
+    }
   }
 
   private void writeRecordHeader(KeyRecord record) {
@@ -244,6 +262,7 @@ public final class JsonResponses {
       }
       case ABSENT, UNRECOGNIZED -> {}
     }
+    writeExpiry(record.getExpiresAt());
     writeFlag("has_newer_entries", record.getHasNewerEntries());
     writeFlag("truncated", record.getTruncated());
   }

@@ -8,7 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON fields of each operation, apart from op. */
 enum StepForm {
-  PUT(Operation.PUT, "partition", "item", "value", "value_base64", "expected_version"),
+  PUT(
+      Operation.PUT,
+      "partition",
+      "item",
+      "value",
+      "value_base64",
+      "expected_version",
+      "ttl_seconds"),
   DELETE(Operation.DELETE, "partition", "item", "expected_version"),
   ADD(Operation.ADD, "partition", "item", "delta", "minimum", "maximum"),
   APPEND(Operation.APPEND, "partition", "item", "value", "value_base64"),

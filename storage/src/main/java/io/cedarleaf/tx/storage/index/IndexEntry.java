@@ -17,7 +17,7 @@ final class IndexEntry {
 
   private static final int VERSION = 2;
 
-  /** A counter's total, a block's address, or a blob's location. */
+  /** A counter's total, a block's address, a blob's location, or a value's expiresAt. */
   private static final int CONTENT = 3;
 
   /** A counter's unfolded count, the length of a block, or an address in the value cache. */
@@ -35,6 +35,7 @@ final class IndexEntry {
   private static final int HAS_BLOB = 1 << 4;
   private static final int HAS_OLDER_LOG_ENTRY = 1 << 5;
   private static final int HAS_CACHED_VALUE = 1 << 6;
+  private static final int HAS_EXPIRY = 1 << 7;
   private static final int CACHE_SIZE_CLASS_SHIFT = 8;
   private static final long CACHE_SIZE_CLASS_MASK = 0xFF << CACHE_SIZE_CLASS_SHIFT;
 
@@ -117,6 +118,15 @@ final class IndexEntry {
 
   void setBlock(long address, int length) {
     setContent(HAS_BLOCK, address, length);
+  }
+
+  /** Returns 0 except for a value with a TTL, whose entry has no other content. */
+  long getExpiresAt() {
+    return hasFlag(HAS_EXPIRY) ? getContent() : 0;
+  }
+
+  void setExpiresAt(long expiresAt) {
+    setContent(HAS_EXPIRY, expiresAt, 0);
   }
 
   boolean hasBlob() {

@@ -107,6 +107,11 @@ public final class RecordIndex {
     }
   }
 
+  /** The entry has room for expiresAt or the value, so the store answers reads of this version. */
+  public void putExpiringValue(EncodedKey key, long timestamp, long expiresAt) {
+    replaceRecord(key, RecordKind.VALUE, timestamp).setExpiresAt(expiresAt);
+  }
+
   /** Like putValue, for a value that is the blob at location. */
   public void putBlob(EncodedKey key, long timestamp, ValueSlice value, long location) {
     IndexEntry entry = replaceRecord(key, RecordKind.VALUE, timestamp);
@@ -213,6 +218,9 @@ public final class RecordIndex {
     IndexEntry entry = addEntry();
     entry.resetRecord(head.kind(), head.version());
     entry.setCounter(head.total(), head.unfoldedCount());
+    if (head.expiresAt() != 0) {
+      entry.setExpiresAt(head.expiresAt());
+    }
   }
 
   /** Returns null if only the store knows the key's state. */
@@ -226,7 +234,8 @@ public final class RecordIndex {
         entry.getKind(),
         entry.getVersion(),
         isCounter ? entry.getContent() : 0,
-        isCounter ? entry.getSize() : 0);
+        isCounter ? entry.getSize() : 0,
+        entry.getExpiresAt());
   }
 
   /** Returns null if the row is not in memory. The result is valid until the next call. */
@@ -299,6 +308,7 @@ public final class RecordIndex {
             && entry.getKind() == RecordKind.VALUE
             && entry.getVersion() == version
             && !entry.hasBlock()
+            && entry.getExpiresAt() == 0
         ? entry
         : null;
   }

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.storage.key;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The common prefix of all data rows of one key: the group and the {@link EncodedKey}.
  *
  * <p>A row's key continues with the inverted timestamp and the row type, and for deltas and log
- * entries with the inverted transaction ID and step index.
+ * entries with the inverted transaction ID and step index. That of a value with a TTL ends with its
+ * expires_at.
  *
  * <p>The start rows of a log precede these versions, as if they had the highest timestamp. Each
  * continues with the inverted timestamp of its trim or deletion, and the key suffix of the last
@@ -99,6 +102,20 @@ public final class RecordKey {
 
   public byte[] createRow(long timestamp, byte type) {
     return extendKey(VERSION_BYTES).putLong(~timestamp).put(type).array();
+  }
+
+  /** expiresAt is 0 for a value without a TTL. */
+  public byte[] createValueRow(long timestamp, long expiresAt) {
+    byte[] row = createRow(timestamp, VALUE);
+    return expiresAt == 0 ? row : Bytes.concat(row, Longs.toByteArray(expiresAt));
+  }
+
+  /** Returns 0 unless row is a value with a TTL. */
+  public long getExpiresAt(byte[] row) {
+    int offset = keyLength + VERSION_BYTES;
+    return (getType(row) == VALUE && row.length > offset)
+        ? ByteBuffer.wrap(row).getLong(offset)
+        : 0;
   }
 
   public byte[] createEntryRow(EntryPosition position) {

@@ -67,7 +67,8 @@ record ChangeReader(GroupKeys keys, View view) {
           Table.DATA,
           written.isLogEntry()
               ? recordKey.createEntryRow(written.position())
-              : recordKey.createRow(written.position().getCommitTimestamp(), RecordKey.VALUE));
+              : recordKey.createValueRow(
+                  written.position().getCommitTimestamp(), written.expiresAt()));
     } catch (LostValueException _) {
       return null;
     }

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.storage.shard.ShardStore;
@@ -24,6 +25,7 @@ record GroupKeys(int group) {
   private static final int TOMBSTONE_LIST = 6 << 24;
   private static final int ABORT_INDEX = 7 << 24;
   private static final int LOST_VALUE = 8 << 24;
+  private static final int EXPIRY = 20 << 24;
   static final int CHANGE_ROW = 21 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
@@ -98,7 +100,10 @@ record GroupKeys(int group) {
   /** Returns whether all replicas have this metadata row after a checkpoint at the same index. */
   static boolean isReplicated(byte[] metadataKey) {
     int type = metadataKey[Integer.BYTES] << 24;
-    return type == STATE_ROW || type == STAGED_STEP || type == FINAL_RECORD_FILTER;
+    return type == STATE_ROW
+        || type == EXPIRY
+        || type == STAGED_STEP
+        || type == FINAL_RECORD_FILTER;
   }
 
   byte[] createAbortIndexKey(long timestamp, TransactionId id) {
@@ -130,6 +135,19 @@ record GroupKeys(int group) {
   /** Returns the lower bound of the metadata rows whose type follows that of metadataKey. */
   byte[] createNextTypeBound(byte[] metadataKey) {
     return allocateKey((metadataKey[Integer.BYTES] + 1) << 24, 0).array();
+  }
+
+  byte[] createExpiryKey(long expiresAt, ByteString encodedKey) {
+    ByteBuffer buffer = allocateKey(EXPIRY, Long.BYTES + encodedKey.size()).putLong(expiresAt);
+    encodedKey.copyTo(buffer);
+    return buffer.array();
+  }
+
+  static ShardStore.Expiry decodeExpiry(byte[] key, long version) {
+    ByteBuffer buffer = ByteBuffer.wrap(key).position(Table.PREFIX_BYTES);
+    long expiresAt = buffer.getLong();
+    return new ShardStore.Expiry(
+        EncodedKey.parseBytes(ByteString.copyFrom(buffer)), version, expiresAt);
   }
 
   byte[] createLostValueKey(byte[] dataKey) {

@@ -203,7 +203,8 @@ final class RangeScanner {
       }
       reader.addResultBytes(value.length);
       return RecordReader.describeRow(key, recordKey, row)
-          .setValue(UnsafeByteOperations.unsafeWrap(value));
+          .setValue(UnsafeByteOperations.unsafeWrap(value))
+          .setExpiresAt(recordKey.getExpiresAt(row));
     }
     KeyRecord.Builder record = reader.readContent(key, recordKey, row);
     if (record.getKind() == RecordKind.LOG) {

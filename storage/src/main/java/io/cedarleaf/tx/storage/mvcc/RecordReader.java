@@ -80,9 +80,7 @@ final class RecordReader {
       return Head.NEVER_WRITTEN;
     }
     RecordKind kind = getKind(recordKey, row);
-    return kind == RecordKind.COUNTER
-        ? readCounter(recordKey, row)
-        : new Head(kind, recordKey.getTimestamp(row), 0, 0);
+    return kind == RecordKind.COUNTER ? readCounter(recordKey, row) : createHead(recordKey, row);
   }
 
   /** Checks a bounded part of range, from the nextRow of the previous part if there is one. */
@@ -134,7 +132,7 @@ final class RecordReader {
       }
       RecordKind kind = getKind(recordKey, row);
       if (kind != RecordKind.ABSENT && recordKey.getTimestamp(row) < range.timestamp()) {
-        headsByKey.put(recordKey.toEncodedKey(), new Head(kind, recordKey.getTimestamp(row), 0, 0));
+        headsByKey.put(recordKey.toEncodedKey(), createHead(recordKey, row));
         sizeBytes += row.length;
       }
       row = skipKey(recordKey, row);
@@ -272,11 +270,17 @@ final class RecordReader {
     KeyRecord.Builder record = describeRow(key, recordKey, row);
     if (record.getKind() == RecordKind.VALUE) {
       record.setValue(UnsafeByteOperations.unsafeWrap(getCursor().getValue()));
+      record.setExpiresAt(recordKey.getExpiresAt(row));
       addResultBytes(record.getValue().size());
     } else if (record.getKind() == RecordKind.COUNTER) {
       record.setCounter(readCounter(recordKey, row).total());
     }
     return record;
+  }
+
+  private static Head createHead(RecordKey recordKey, byte[] row) {
+    return new Head(
+        getKind(recordKey, row), recordKey.getTimestamp(row), 0, 0, recordKey.getExpiresAt(row));
   }
 
   private Head readCounter(RecordKey recordKey, byte[] newestRow) {

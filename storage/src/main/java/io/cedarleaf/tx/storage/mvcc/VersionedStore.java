@@ -53,6 +53,7 @@ import io.cedarleaf.tx.storage.shard.CachedRow;
 import io.cedarleaf.tx.storage.shard.ChangeRows;
 import io.cedarleaf.tx.storage.shard.PendingRanges;
 import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
+import io.cedarleaf.tx.storage.shard.ShardStore.Expiry;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ShardStore.MaskedKeys;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
@@ -84,6 +85,7 @@ final class VersionedStore implements ReplicaStore {
   private final RecordIndex index;
   private final HeadLoader headLoader;
   private final LostValueTable lostValues;
+  private final ExpiryIndex expiries;
   private final RowKeyEncoder rowKey;
   private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[2 * FIXED64_FIELD_BYTES]);
 
@@ -117,6 +119,7 @@ final class VersionedStore implements ReplicaStore {
     this.index = new RecordIndex(indexBudget, valueCache);
     this.headLoader = new HeadLoader(index, this::readHead);
     this.lostValues = new LostValueTable(keys, store, environment, this::loadRange);
+    this.expiries = new ExpiryIndex(keys, store);
     this.rowKey = new RowKeyEncoder(group);
     this.collector = new GarbageCollector(keys, store, environment);
   }
@@ -129,6 +132,45 @@ final class VersionedStore implements ReplicaStore {
       RecordKind previousKind,
       long previousVersion) {
     rowKey.encodeRow(key, timestamp, RecordKey.VALUE);
+    putValueRow(key, timestamp, value, previousKind, previousVersion);
+  }
+
+  @Override
+  public void putExpiringValue(
+      EncodedKey key,
+      long timestamp,
+      ValueSlice value,
+      RecordKind previousKind,
+      long previousVersion,
+      long expiresAt) {
+    rowKey.copyRow(RecordKey.prependGroup(group, key).createValueRow(timestamp, expiresAt));
+    putValueRow(key, timestamp, value, previousKind, previousVersion);
+    index.putExpiringValue(key, timestamp, expiresAt);
+    expiries.addExpiry(new Expiry(key, timestamp, expiresAt));
+  }
+
+  @Override
+  public void removeExpiry(EncodedKey key, long expiresAt) {
+    expiries.removeExpiry(key, expiresAt);
+  }
+
+  @Override
+  public long getMinExpiresAt() {
+    return expiries.getMinExpiresAt();
+  }
+
+  @Override
+  public void loadExpiries(int maxCount, Consumer<List<Expiry>> callback) {
+    expiries.loadExpiries(maxCount, trackLoad(callback));
+  }
+
+  /** Writes the row whose key rowKey holds. */
+  private void putValueRow(
+      EncodedKey key,
+      long timestamp,
+      ValueSlice value,
+      RecordKind previousKind,
+      long previousVersion) {
     if (!tryPutReference(key, timestamp, value)) {
       putDataRow(key, value.getBuffer(), value.getOffset(), value.getLength());
       index.putValue(key, timestamp, value);
@@ -291,6 +333,7 @@ final class VersionedStore implements ReplicaStore {
       Head head = findHead(EncodedKey.encodeKey(request.getKeys(0)));
       if (head != null
           && head.kind() == RecordKind.VALUE
+          && head.expiresAt() == 0
           && head.version() <= request.getSnapshot()) {
         loadResult(
             /* isPoint= */ true,
@@ -550,6 +593,7 @@ final class VersionedStore implements ReplicaStore {
     filter = new FinalRecordFilter();
     filterLoaded = true;
     lostValues.applyIndex(LostValueIndex.EMPTY);
+    expiries.resetMinExpiresAt();
     hasInstalledLostValue = false;
     pendingRanges = PendingRanges.NONE;
     headLoader.cancelLoads();
@@ -592,6 +636,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void finishInstall(SnapshotMetadata checkpoint, Runnable callback) {
+    expiries.resetMinExpiresAt();
     writeCheckpoint(checkpoint);
     store.flush(hasInstalledLostValue ? () -> lostValues.loadKeys(callback) : callback);
   }

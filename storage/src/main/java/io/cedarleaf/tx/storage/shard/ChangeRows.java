@@ -19,5 +19,6 @@ public record ChangeRows(List<Row> rows, @Nullable EntryPosition next) {
   public record Row(EntryPosition position, ByteString content) {}
 
   /** Identifies a data row. Of the position of a value, only the commit timestamp counts. */
-  public record WrittenValue(EncodedKey key, EntryPosition position, boolean isLogEntry) {}
+  public record WrittenValue(
+      EncodedKey key, EntryPosition position, boolean isLogEntry, long expiresAt) {}
 }

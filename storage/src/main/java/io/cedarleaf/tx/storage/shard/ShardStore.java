@@ -43,10 +43,14 @@ public interface ShardStore {
   /**
    * The newest state of a key. A deleted key has kind ABSENT and the deletion's timestamp as its
    * version, until garbage collection makes that 0. total and unfoldedCount describe a counter; the
-   * latter estimates the adds that no fold covers.
+   * latter estimates the adds that no fold covers. expiresAt is 0 except for a value with a TTL.
    */
-  record Head(RecordKind kind, long version, long total, int unfoldedCount) {
+  record Head(RecordKind kind, long version, long total, int unfoldedCount, long expiresAt) {
     public static final Head NEVER_WRITTEN = new Head(RecordKind.ABSENT, 0, 0, 0);
+
+    public Head(RecordKind kind, long version, long total, int unfoldedCount) {
+      this(kind, version, total, unfoldedCount, /* expiresAt= */ 0);
+    }
   }
 
   /** Some masked keys of a range, and the key at which the search continues, or null at its end. */
@@ -55,13 +59,37 @@ public interface ShardStore {
   /** A row of the state that a state machine also keeps in memory. table is from 0 to 127. */
   record StateRow(int table, ByteString key, ByteString value) {}
 
-  /** previousKind and previousVersion describe the replaced record, which becomes garbage. */
+  /** A row of the index of values by expiresAt. */
+  record Expiry(EncodedKey key, long version, long expiresAt) {}
+
+  /**
+   * previousKind and previousVersion describe the replaced record, which becomes garbage. If that
+   * is a value with a TTL, previousVersion must be Long.MAX_VALUE.
+   */
   void putValue(
       EncodedKey key,
       long timestamp,
       ValueSlice value,
       RecordKind previousKind,
       long previousVersion);
+
+  /** Like putValue, and adds the value to the expiry index. */
+  void putExpiringValue(
+      EncodedKey key,
+      long timestamp,
+      ValueSlice value,
+      RecordKind previousKind,
+      long previousVersion,
+      long expiresAt);
+
+  /** Must precede every write that replaces a value with a TTL. */
+  void removeExpiry(EncodedKey key, long expiresAt);
+
+  /** Returns a lower bound of expiresAt in the expiry index, unless loadExpiries is running. */
+  long getMinExpiresAt();
+
+  /** Loads the first maxCount rows of the expiry index. */
+  void loadExpiries(int maxCount, Consumer<List<Expiry>> callback);
 
   /** Deletes the key. Adds or appends of the same transaction may follow. */
   void putTombstone(EncodedKey key, long timestamp);

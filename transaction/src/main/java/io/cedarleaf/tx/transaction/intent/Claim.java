@@ -29,6 +29,9 @@ public class Claim {
     /** The bounds of that add. */
     final CounterBounds bounds;
 
+    /** See EffectList.getTtlInterval. */
+    long ttlInterval;
+
     /** The use of a waiting write without a condition passes the reservations after this one. */
     public long lastReservationNumber = Long.MAX_VALUE;
 

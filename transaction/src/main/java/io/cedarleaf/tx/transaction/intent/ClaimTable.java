@@ -210,6 +210,9 @@ public final class ClaimTable {
         addRangeUse(intent, effects.decodeRange());
         continue;
       }
+      if (type == EffectType.EXPIRY || type == EffectType.REMOVE_EXPIRY) {
+        continue;
+      }
       if (type == EffectType.DELETE_RANGE) {
         addDeletion(intent, effects.decodeRange());
         continue;
@@ -229,6 +232,7 @@ public final class ClaimTable {
                 getWrittenKind(type),
                 effects.getDelta(),
                 effects.decodeBounds()));
+        requireNonNull(intent.lastUse).ttlInterval = effects.getTtlInterval();
       }
     }
   }
@@ -239,14 +243,14 @@ public final class ClaimTable {
       case TOMBSTONE, DELETE_RANGE -> RecordKind.ABSENT;
       case DELTA -> RecordKind.COUNTER;
       case LOG_ENTRY, TRIM -> RecordKind.LOG;
-      case CHECK, CHECK_RANGE -> null;
+      case CHECK, CHECK_RANGE, EXPIRY, REMOVE_EXPIRY -> null;
       case NULL_VAL -> throw new VerifyException("an effect has no type");
     };
   }
 
   private static Access getAccess(EffectType type) {
     return switch (type) {
-      case VALUE, TOMBSTONE, TRIM, DELETE_RANGE -> Access.EXCLUSIVE;
+      case VALUE, TOMBSTONE, TRIM, DELETE_RANGE, EXPIRY, REMOVE_EXPIRY -> Access.EXCLUSIVE;
       case DELTA -> Access.ADD;
       case LOG_ENTRY -> Access.APPEND;
       case CHECK, CHECK_RANGE -> Access.CHECK;
@@ -308,7 +312,7 @@ public final class ClaimTable {
     releaseClaim(intent);
     for (KeyUse use = intent.firstUse; use != null; use = use.next) {
       if (use.writtenKind != null) {
-        use.key.applyWrite(use.writtenKind, use.delta, commitTimestamp);
+        use.key.applyWrite(use.writtenKind, use.delta, use.ttlInterval, commitTimestamp);
         foldCounter(use.key);
         leadership.recentWrites.recordWrite(use.key.key);
       }

@@ -31,6 +31,10 @@ public final class KeyState {
 
   public RecordKind kind = RecordKind.ABSENT;
   public long version;
+
+  /** 0 except for a value with a TTL. */
+  public long expiresAt;
+
   public @Nullable Counter counter;
 
   private long headChecksum = computeHeadChecksum();
@@ -202,6 +206,7 @@ public final class KeyState {
     loaded = true;
     kind = head.kind();
     version = head.version();
+    expiresAt = head.expiresAt();
     headChecksum = computeHeadChecksum();
     unfoldedCount = kind == RecordKind.COUNTER ? head.unfoldedCount() : 0;
     counter = kind == RecordKind.COUNTER ? resetCounter(version, head.total()) : null;
@@ -214,7 +219,7 @@ public final class KeyState {
   }
 
   private long computeHeadChecksum() {
-    return version + kind.getNumber();
+    return version + expiresAt + kind.getNumber();
   }
 
   private Counter resetCounter(long baseVersion, long total) {
@@ -226,13 +231,14 @@ public final class KeyState {
   }
 
   /** A load in progress includes the write. */
-  void applyWrite(RecordKind writtenKind, long delta, long commitTimestamp) {
+  void applyWrite(RecordKind writtenKind, long delta, long ttlInterval, long commitTimestamp) {
     writeCount++;
     if (!loaded) {
       return;
     }
     verifyHead();
     kind = writtenKind;
+    expiresAt = ttlInterval == 0 ? 0 : commitTimestamp + ttlInterval;
     version = Math.max(version, commitTimestamp);
     headChecksum = computeHeadChecksum();
     if (kind != RecordKind.COUNTER) {

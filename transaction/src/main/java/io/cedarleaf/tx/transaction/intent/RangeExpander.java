@@ -62,9 +62,9 @@ public final class RangeExpander {
     proposeExpansion(
         RangeExpansion.newBuilder()
             .setTimestamp(timestamp)
-            .addKeys(createMaskedKey(copy, key.kind)),
+            .addKeys(createMaskedKey(copy, key.kind, key.expiresAt)),
         () -> proposedKeys.remove(copy));
-    key.applyWrite(RecordKind.ABSENT, 0, timestamp);
+    key.applyWrite(RecordKind.ABSENT, /* delta= */ 0, /* ttlInterval= */ 0, timestamp);
   }
 
   public void tick() {
@@ -92,7 +92,7 @@ public final class RangeExpander {
             (key, head) -> {
               // A second tombstone would replace a newer write in the record index.
               if (!requireNonNull(expandedKeys).contains(key)) {
-                expansion.addKeys(createMaskedKey(key, head.kind()));
+                expansion.addKeys(createMaskedKey(key, head.kind(), head.expiresAt()));
               }
             });
     expandedKeys = null;
@@ -121,14 +121,22 @@ public final class RangeExpander {
             KeyState key = keys.findKey(EncodedKey.parseBytes(masked.getKey()));
             // mutation range-expansion-cached-key: replace condition with `false`
             if (key != null) {
-              key.applyWrite(RecordKind.ABSENT, 0, expansion.getTimestamp());
+              key.applyWrite(
+                  RecordKind.ABSENT,
+                  /* delta= */ 0,
+                  /* ttlInterval= */ 0,
+                  expansion.getTimestamp());
             }
           }
           callback.run();
         });
   }
 
-  private static MaskedKey createMaskedKey(EncodedKey key, RecordKind kind) {
-    return MaskedKey.newBuilder().setKey(key.toByteString()).setKind(kind).build();
+  private static MaskedKey createMaskedKey(EncodedKey key, RecordKind kind, long expiresAt) {
+    return MaskedKey.newBuilder()
+        .setKey(key.toByteString())
+        .setKind(kind)
+        .setExpiresAt(expiresAt)
+        .build();
   }
 }

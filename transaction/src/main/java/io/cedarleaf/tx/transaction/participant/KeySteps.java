@@ -19,6 +19,7 @@ import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
 import io.cedarleaf.tx.transaction.state.EffectWriter;
+import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -242,8 +243,18 @@ final class KeySteps {
 
   /** kind is what the steps leave. */
   private void writeRows(EffectWriter effects, RecordKind kind, long delta, int replacementIndex) {
+    // mutation expiry-replacement: replace condition with `false`
+    if (replacementIndex >= 0 && key.expiresAt != 0) {
+      effects.writeExpiryRemoval(key.key, key.expiresAt);
+    }
     if (kind == RecordKind.VALUE) {
-      effects.writeValue(key.key, key.kind, key.version, readStep(replacementIndex).getValue());
+      StepReader put = readStep(replacementIndex);
+      int ttlSeconds = put.decodeParameters().getTtlSeconds();
+      if (ttlSeconds != 0) {
+        effects.writeExpiry(key.key, Duration.ofSeconds(ttlSeconds));
+      }
+      effects.writeValue(
+          key.key, key.kind, key.expiresAt == 0 ? key.version : Long.MAX_VALUE, put.getValue());
     } else if (replacementIndex >= 0) {
       effects.writeTombstone(key.key, key.kind);
     }

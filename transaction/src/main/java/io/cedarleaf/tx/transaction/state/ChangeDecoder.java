@@ -111,7 +111,12 @@ public final class ChangeDecoder {
 
   private void addChange(FeedTransaction.Builder transaction, EntryPosition position) {
     switch (effects.getType()) {
-      case VALUE -> fillValue(beginChange(transaction, Operation.PUT), position);
+      case VALUE ->
+          fillValue(
+              beginChange(transaction, Operation.PUT)
+                  .setExpiresAt(effects.computeExpiresAt(position.getCommitTimestamp())),
+              position);
+      case EXPIRY, REMOVE_EXPIRY -> {}
       case TOMBSTONE -> beginChange(transaction, Operation.DELETE);
       case DELTA -> beginChange(transaction, Operation.ADD).setDelta(effects.getDelta());
       case LOG_ENTRY -> {
@@ -151,7 +156,8 @@ public final class ChangeDecoder {
       change.setValue(cached.getValue().toByteString());
       sizeBytes += cached.getValue().getLength();
     } else {
-      missingValues.add(new WrittenValue(effects.getKey().copy(), position, isLogEntry));
+      missingValues.add(
+          new WrittenValue(effects.getKey().copy(), position, isLogEntry, change.getExpiresAt()));
       incompleteChanges.add(change);
     }
   }

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.shard.ShardStore;
+import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.transaction.proto.RangeExpansion;
 import io.cedarleaf.tx.transaction.sbe.CommitCommandDecoder;
 
@@ -42,9 +43,8 @@ final class CommitApplier {
       EncodedKey key = effects.getKey();
       long operand = effects.getOperand();
       switch (effects.getType()) {
-        case VALUE ->
-            store.putValue(
-                key, timestamp, effects.wrapValue(logPosition), effects.getPreviousKind(), operand);
+        case VALUE -> applyValue(effects, timestamp, logPosition);
+        case REMOVE_EXPIRY -> store.removeExpiry(key, operand);
         case TOMBSTONE -> applyDeletion(key, timestamp, effects.getPreviousKind());
         case DELETE_RANGE -> pendingRanges.addRange(effects.decodeRange(), timestamp);
 
@@ -57,7 +57,7 @@ final class CommitApplier {
         case LOG_ENTRY ->
             store.putLogEntry(
                 key, timestamp, idHigh, idLow, (int) operand, effects.wrapValue(logPosition));
-        case CHECK, CHECK_RANGE -> {}
+        case EXPIRY, CHECK, CHECK_RANGE -> {}
         case NULL_VAL -> throw new VerifyException("an effect has no type");
         // A null label makes the compiler require a case for every constant.
         case null -> throw new VerifyException("an effect has no type");
@@ -68,11 +68,33 @@ final class CommitApplier {
   /** Writes rows of a range deletion that has committed earlier. No read changes by that. */
   void applyExpansion(RangeExpansion expansion) {
     for (RangeExpansion.MaskedKey key : expansion.getKeysList()) {
-      applyDeletion(EncodedKey.parseBytes(key.getKey()), expansion.getTimestamp(), key.getKind());
+      EncodedKey encoded = EncodedKey.parseBytes(key.getKey());
+      // mutation expiry-range-deletion: replace condition with `false`
+      if (key.getExpiresAt() != 0) {
+        store.removeExpiry(encoded, key.getExpiresAt());
+      }
+      applyDeletion(encoded, expansion.getTimestamp(), key.getKind());
     }
     if (!expansion.getFinishedRangeStart().isEmpty()) {
       pendingRanges.removeRange(
           EncodedKey.parseBytes(expansion.getFinishedRangeStart()), expansion.getTimestamp());
+    }
+  }
+
+  private void applyValue(EffectList effect, long timestamp, long logPosition) {
+    ValueSlice value = effect.wrapValue(logPosition);
+    long expiresAt = effect.computeExpiresAt(timestamp);
+    if (expiresAt == 0) {
+      store.putValue(
+          effect.getKey(), timestamp, value, effect.getPreviousKind(), effect.getOperand());
+    } else {
+      store.putExpiringValue(
+          effect.getKey(),
+          timestamp,
+          value,
+          effect.getPreviousKind(),
+          effect.getOperand(),
+          expiresAt);
     }
   }
 

@@ -33,6 +33,7 @@ public final class EffectList {
   private int nextOffset;
   private int endOffset;
   private int valueLength;
+  private long ttlInterval;
 
   /** Positions this cursor before the first effect. */
   EffectList wrap(DirectBuffer buffer, int offset, int length) {
@@ -62,6 +63,7 @@ public final class EffectList {
     if (nextOffset >= endOffset) {
       return false;
     }
+    ttlInterval = (nextOffset > startOffset && getType() == EffectType.EXPIRY) ? getOperand() : 0;
     decoder.wrap(getBuffer(), nextOffset, EffectRecordDecoder.BLOCK_LENGTH, 0);
     int keyLength = decoder.skipKey();
     key.wrap(getBuffer(), decoder.limit() - keyLength, keyLength);
@@ -77,7 +79,8 @@ public final class EffectList {
       hasDeletion =
           switch (getType()) {
             case TOMBSTONE, TRIM, DELETE_RANGE -> true;
-            case VALUE, DELTA, LOG_ENTRY, CHECK, CHECK_RANGE, NULL_VAL -> false;
+            case VALUE, EXPIRY, REMOVE_EXPIRY, DELTA, LOG_ENTRY, CHECK, CHECK_RANGE, NULL_VAL ->
+                false;
           };
     }
     nextOffset = startOffset;
@@ -111,6 +114,16 @@ public final class EffectList {
   /** Returns the amount of a DELTA, and otherwise 0. */
   public long getDelta() {
     return getType() == EffectType.DELTA ? decoder.operand() : 0;
+  }
+
+  /** Returns the difference of expires_at and the timestamp for a VALUE with a TTL, or else 0. */
+  public long getTtlInterval() {
+    return ttlInterval;
+  }
+
+  /** Returns the expires_at of a VALUE that commits at timestamp, or 0. */
+  long computeExpiresAt(long timestamp) {
+    return ttlInterval == 0 ? 0 : timestamp + ttlInterval;
   }
 
   /** schema.xml defines the operand of each type. */

@@ -10,8 +10,10 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordEncoder;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
+import java.time.Duration;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -41,6 +43,17 @@ public final class EffectWriter extends AppendBuffer {
       buffer.putLong(length, value.getContentHash(), LITTLE_ENDIAN);
       length += Long.BYTES;
     }
+  }
+
+  /** Must directly precede the value. */
+  public void writeExpiry(EncodedKey key, Duration ttl) {
+    beginEffect(EffectType.EXPIRY, key, Timestamps.toInterval(ttl));
+    finishEffect(buffer, 0, 0);
+  }
+
+  public void writeExpiryRemoval(EncodedKey key, long expiresAt) {
+    beginEffect(EffectType.REMOVE_EXPIRY, key, expiresAt);
+    finishEffect(buffer, 0, 0);
   }
 
   public void writeTombstone(EncodedKey key, RecordKind previousKind) {

@@ -128,9 +128,15 @@ public final class MaintenanceTable {
     var key = EncodedKey.encodeKey(keyRecord.getKey());
     long version = keyRecord.getVersion().getTimestamp();
     switch (keyRecord.getKind()) {
-      case VALUE ->
-          store.putValue(
-              key, version, ValueSlice.copyOf(keyRecord.getValue()), RecordKind.ABSENT, 0);
+      case VALUE -> {
+        ValueSlice value = ValueSlice.copyOf(keyRecord.getValue());
+        if (keyRecord.getExpiresAt() == 0) {
+          store.putValue(key, version, value, RecordKind.ABSENT, 0);
+        } else {
+          store.putExpiringValue(
+              key, version, value, RecordKind.ABSENT, 0, keyRecord.getExpiresAt());
+        }
+      }
       case COUNTER -> store.putDelta(key, version, 0, 0, keyRecord.getCounter());
       case LOG -> {
         for (LogEntry entry : keyRecord.getEntriesList()) {

@@ -30,6 +30,8 @@ public enum Anomaly {
   WRONG_DEDUPLICATION,
   /** An abort whose reason no committed state or request explains. */
   FALSE_ABORT,
+  /** A value was deleted before its expires_at, or returned after its expiry. */
+  WRONG_EXPIRY,
   /** A page of a change feed differs from the commits or the snapshot between its positions. */
   WRONG_FEED_PAGE,
 

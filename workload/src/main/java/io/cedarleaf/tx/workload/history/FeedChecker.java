@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.FeedPage;
@@ -50,6 +51,7 @@ final class FeedChecker {
   private final ModelChanges modelChanges;
   private final RealTimeOrder order;
   private final Findings findings;
+  private final ExpiryChecker expiryChecker;
   private final Map<UUID, TransactionTrace> transactions;
   private final Map<String, Call> creationsByName = new HashMap<>();
   private final NavigableMap<EntryPosition, Commit> commits = new TreeMap<>(EntryPositions.ORDER);
@@ -70,7 +72,9 @@ final class FeedChecker {
       DataModel model,
       RealTimeOrder order,
       Findings findings,
+      ExpiryChecker expiryChecker,
       Map<UUID, TransactionTrace> transactions) {
+    this.expiryChecker = expiryChecker;
     this.model = model;
     this.modelChanges = new ModelChanges(model);
     this.order = order;
@@ -177,6 +181,8 @@ final class FeedChecker {
           transactions.get(new UUID(transaction.getId().getHigh(), transaction.getId().getLow()));
       if (transaction.getOutcome().hasAbort()) {
         checkAbort(request.getName(), transaction, trace);
+      } else if (TransactionIds.isExpiryId(transaction.getId())) {
+        expiryChecker.checkTransaction(transaction);
       } else if (unresolvedIds.contains(transaction.getId())) {
         findings.countSkippedCheck();
       } else if (trace != null
@@ -261,7 +267,10 @@ final class FeedChecker {
       position = page.getPosition();
     }
     Predicate<Key> isCertain =
-        key -> isModeled(key) && model.getTimeline(key).isCertainAt(snapshot);
+        key ->
+            isModeled(key)
+                && model.getTimeline(key).isCertainAt(snapshot)
+                && !model.getTimeline(key).getStateAt(snapshot).mayHaveExpired(snapshot);
     Comparator<KeyRecord> keyOrder =
         Comparator.comparing(record -> LostValues.formatKey(record.getKey()));
     reportDifference(

@@ -44,8 +44,9 @@ public final class HistoryChecker {
 
   private HistoryChecker(int historyCount, Duration clockTolerance) {
     order = new RealTimeOrder(historyCount, clockTolerance.toNanos());
-    readChecker = new ReadChecker(model, order, findings);
-    feedChecker = new FeedChecker(model, order, findings, transactions);
+    var expiryChecker = new ExpiryChecker(model, findings);
+    readChecker = new ReadChecker(model, order, findings, expiryChecker);
+    feedChecker = new FeedChecker(model, order, findings, expiryChecker, transactions);
   }
 
   public static CheckResult checkHistory(History history) {

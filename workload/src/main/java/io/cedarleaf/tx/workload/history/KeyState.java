@@ -1,7 +1,10 @@
 package io.cedarleaf.tx.workload.history;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.StepType;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the state before this step, through which a log's older entries are reached
  * @param writer null only in INITIAL
  * @param log null unless kind is LOG
+ * @param expiresAt 0 except for a value with a TTL
  */
 record KeyState(
     RecordKind kind,
@@ -37,7 +41,8 @@ record KeyState(
     @Nullable KeyState previous,
     @Nullable TransactionTrace writer,
     int stepIndex,
-    @Nullable LogExtent log) {
+    @Nullable LogExtent log,
+    long expiresAt) {
 
   /**
    * The part of the chain of previous states that belongs to a log.
@@ -48,7 +53,7 @@ record KeyState(
   record LogExtent(boolean isEntry, int entryCount, @Nullable EntryPosition trimmedThrough) {}
 
   static final KeyState INITIAL =
-      new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, 0, null, null, 0, null);
+      new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, 0, null, null, 0, null, 0);
 
   static boolean isWrite(Step step) {
     return StepType.of(step).isWrite();
@@ -133,7 +138,18 @@ record KeyState(
         this,
         transaction,
         index,
-        nextLog);
+        nextLog,
+        step.hasTtlSeconds()
+            ? transaction.getOutcome().getCommitTimestamp()
+                + SECONDS.toMicros(step.getTtlSeconds()) * CommitTimes.UNITS_PER_MICROSECOND
+            : 0);
+  }
+
+  /**
+   * Returns whether an expiry, which is in no history, may have deleted this value by timestamp.
+   */
+  boolean mayHaveExpired(long timestamp) {
+    return expiresAt != 0 && expiresAt <= timestamp;
   }
 
   /** Returns null if trim removes nothing. */

@@ -93,7 +93,7 @@ record ModelChanges(DataModel model) {
             .setKind(state.kind())
             .setVersion(Versions.ofTimestamp(state.timestamp()));
     return switch (state.kind()) {
-      case VALUE -> record.setValue(state.value()).build();
+      case VALUE -> record.setValue(state.value()).setExpiresAt(state.expiresAt()).build();
       case COUNTER -> record.setCounter(state.counter()).build();
       case LOG -> record.addAllEntries(state.streamEntries().toList().reversed()).build();
       case ABSENT, UNRECOGNIZED -> null;
@@ -126,7 +126,11 @@ record ModelChanges(DataModel model) {
                 .setThrough(requireNonNull(log.trimmedThrough()))
                 .build();
       } else if (state.kind() == RecordKind.VALUE) {
-        return List.of(createChange(Operation.PUT, key).setValue(state.value()).build());
+        return List.of(
+            createChange(Operation.PUT, key)
+                .setValue(state.value())
+                .setExpiresAt(state.expiresAt())
+                .build());
       } else if (state.kind() == RecordKind.ABSENT) {
         changes.addFirst(createChange(Operation.DELETE, key).build());
         break;

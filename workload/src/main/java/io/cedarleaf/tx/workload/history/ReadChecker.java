@@ -32,6 +32,7 @@ final class ReadChecker {
   private final DataModel model;
   private final RealTimeOrder order;
   private final Findings findings;
+  private final ExpiryChecker expiryChecker;
 
   /** The cursors that some request uses. Only their positions are kept. */
   private final Set<ByteString> usedCursors = new HashSet<>();
@@ -39,7 +40,9 @@ final class ReadChecker {
   private final Map<Cursor, LogEntry> logPositions = new HashMap<>();
   private final Map<Cursor, ScanPosition> scanPositions = new HashMap<>();
 
-  ReadChecker(DataModel model, RealTimeOrder order, Findings findings) {
+  ReadChecker(
+      DataModel model, RealTimeOrder order, Findings findings, ExpiryChecker expiryChecker) {
+    this.expiryChecker = expiryChecker;
     this.model = model;
     this.order = order;
     this.findings = findings;
@@ -218,6 +221,10 @@ final class ReadChecker {
       return;
     }
     KeyState state = timeline.getStateAt(snapshot);
+    if (state.expiresAt() != 0) {
+      expiryChecker.checkRead(state, snapshot, record.getKind() == RecordKind.ABSENT, call);
+      state = record.getKind() == RecordKind.ABSENT ? KeyState.INITIAL : state;
+    }
     long version = record.getVersion().getTimestamp();
     ReadRequest read = call.request().getRead();
     EntryPosition after = read.hasAfter() ? read.getAfter() : null;
@@ -266,7 +273,8 @@ final class ReadChecker {
               && (after == null
                   ? hasEntries(record, state, before)
                   : hasEntriesAfter(record, state, after));
-      default -> record.getValue().equals(state.value());
+      default ->
+          record.getValue().equals(state.value()) && record.getExpiresAt() == state.expiresAt();
     };
   }
 

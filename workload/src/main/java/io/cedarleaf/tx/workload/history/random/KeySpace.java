@@ -65,6 +65,12 @@ final class KeySpace {
     return Steps.key(getPartition("log" + random.nextInt(PERMANENT_KEY_COUNT)), "");
   }
 
+  /** Returns a key that gets only blind writes, some with a TTL, and point reads. */
+  Key drawExpiringKey(RandomGenerator random) {
+    return Steps.key(
+        getPartition("expiring" + random.nextInt(2)), Integer.toString(random.nextInt(16)));
+  }
+
   /** Returns a log that gets only appends and trims. */
   Key getTrimmedLog() {
     return Steps.key(getPartition("trimmed-log"), "");

@@ -38,6 +38,7 @@ final class RandomReads {
             .addAllKeys(generator.drawKeys())
             .addKeys(keySpace.drawPermanentCounter(random))
             .addKeys(keySpace.drawPermanentLog(random))
+            .addKeys(keySpace.drawExpiringKey(random))
             .setEntryLimit(random.nextInt(1, 6));
     switch (random.nextInt(10)) {
       case 0, 1 -> read.setSnapshot(drawOldSnapshot());

@@ -75,7 +75,7 @@ final class Session {
   }
 
   private CompletableFuture<?> startOperation() {
-    return switch (random.nextInt(24)) {
+    return switch (random.nextInt(25)) {
       case 0, 1, 2, 3, 4 -> drawStepsAfterRead().thenCompose(this::commitSteps);
       case 5 -> commitSteps(generator.drawSteps(generator.drawKeys()));
       case 6, 7, 8 -> commitSteps(generator.drawCommutingSteps());
@@ -92,6 +92,7 @@ final class Session {
                   generator.drawQuotaSteps(),
                   generator.drawQuotaSteps()));
       case 23 -> reads.watchRange();
+      case 24 -> commitSteps(generator.drawExpirySteps());
       default -> reads.scanPages();
     };
   }

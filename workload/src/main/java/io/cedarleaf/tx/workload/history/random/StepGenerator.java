@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -113,6 +114,27 @@ final class StepGenerator {
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       steps.add(drawPercent(25) ? drawTrim(log) : Steps.append(log, drawValue()));
     }
+    return steps;
+  }
+
+  /** Returns blind writes of a key that may expire, and sometimes steps on other shards. */
+  List<Step> drawExpirySteps() {
+    List<Step> steps = new ArrayList<>(random.nextBoolean() ? drawCommutingSteps() : List.of());
+    Key key = keySpace.drawExpiringKey(random);
+    do {
+      steps.add(
+          switch (random.nextInt(10)) {
+            case 0 -> Steps.put(key, drawValue(), Versions.ANY);
+            case 1 -> Steps.delete(key, Versions.ANY);
+            case 2 -> Steps.deleteRange(ItemRange.ofPrefix(key.getPartition(), key.getItem()));
+            default ->
+                Steps.put(
+                    key,
+                    drawValue(),
+                    Versions.ANY,
+                    Duration.ofSeconds(drawPercent(85) ? 1 : 3_600));
+          });
+    } while (drawPercent(20));
     return steps;
   }
 

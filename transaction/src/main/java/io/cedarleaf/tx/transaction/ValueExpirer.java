@@ -1,0 +1,122 @@
+package io.cedarleaf.tx.transaction;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.cedarleaf.tx.api.CommitTimes;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.shard.ShardStore.Expiry;
+import io.cedarleaf.tx.transaction.gateway.Gateway;
+import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.intent.KeyCache;
+import io.cedarleaf.tx.transaction.intent.KeyState;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.List;
+
+/** A leader's background work that deletes expired values, by ordinary conditional commits. */
+final class ValueExpirer {
+  /** Bounds the outcomes that a steady trickle of expiries stores. */
+  private static final long INTERVAL_MILLIS = 1_000;
+
+  private final Leadership leadership;
+  private final KeyCache keys;
+  private final Gateway gateway;
+  private long nextBatchNanos;
+  private boolean isBatchRunning;
+
+  /** Halved after a conflict, so that values which are renewed just then delay no others. */
+  private int batchKeyCount;
+
+  ValueExpirer(Leadership leadership, KeyCache keys, Gateway gateway) {
+    this.leadership = leadership;
+    this.keys = keys;
+    this.gateway = gateway;
+    nextBatchNanos = leadership.context.getNowNanos();
+    batchKeyCount = leadership.context.options.batchKeyCount();
+  }
+
+  void tick() {
+
+    if (isBatchRunning
+        || leadership.store.getMinExpiresAt() > leadership.timestampClient.getNewestTimestamp()
+        || !leadership.context.hasPassed(nextBatchNanos)
+        || leadership.state.maintenance.isRestoring()) {
+      return;
+    }
+    isBatchRunning = true;
+    leadership.store.loadExpiries(batchKeyCount, leadership.guardCallback(this::deleteValues));
+  }
+
+  private void deleteValues(List<Expiry> expiries) {
+    long timestamp = leadership.timestampClient.getNewestTimestamp();
+    // mutation expiry-due: delete `expiry.expiresAt() <= timestamp &&`
+    List<Step> steps =
+        expiries.stream()
+            .filter(expiry -> expiry.expiresAt() <= timestamp && !hasStalledIntent(expiry.key()))
+            .map(ValueExpirer::createDeletion)
+            .toList();
+    if (steps.isEmpty()) {
+      finishBatch(INTERVAL_MILLIS);
+      return;
+    }
+    long epochMicros =
+        Math.max(
+            CommitTimes.toEpochMicros(timestamp), leadership.context.environment.getEpochMicros());
+    TransactionId id =
+        TransactionIds.createExpiryId(
+            steps.getFirst().getKey().getPartition(), MICROSECONDS.toMillis(epochMicros));
+    Request request =
+        Request.newBuilder()
+            .setCommit(CommitRequest.newBuilder().setId(id).addAllSteps(steps))
+            .build();
+    gateway.submit(
+        new RequestView().wrap(request),
+        response -> receiveOutcome(response.decode().getOutcome(), steps.size()));
+  }
+
+  private void receiveOutcome(Outcome outcome, int keyCount) {
+    boolean isCommitted = outcome.getStatus() == TransactionStatus.COMMITTED;
+    boolean hasConflict = outcome.getReason() == AbortReason.ABORT_REASON_CONFLICT;
+    if (isCommitted) {
+      leadership.context.countEvent(Event.EXPIRY_COMMITTED);
+    }
+    int maxKeyCount = leadership.context.options.batchKeyCount();
+    batchKeyCount = Math.clamp(hasConflict ? keyCount / 2 : 2L * batchKeyCount, 1, maxKeyCount);
+    // A batch of long keys is full at a fraction of the count.
+    boolean hasBacklog = hasConflict || (isCommitted && keyCount > maxKeyCount / 32);
+    finishBatch(hasBacklog ? 0 : INTERVAL_MILLIS);
+  }
+
+  private void finishBatch(long delayMillis) {
+    isBatchRunning = false;
+    nextBatchNanos = leadership.context.getDeadlineNanos(delayMillis);
+  }
+
+  /** The home of such an intent is probably down, and the whole batch would wait for it. */
+  private boolean hasStalledIntent(EncodedKey key) {
+    KeyState state = keys.findKey(key);
+    return state != null
+        && state.getUses().stream()
+            .anyMatch(
+                use ->
+                    use.claim instanceof Intent intent
+                        && intent.hasExceededMaxAge(leadership.context));
+  }
+
+  private static Step createDeletion(Expiry expiry) {
+    // mutation expiry-condition: replace `Versions.ofTimestamp(expiry.version())` with
+    // `Versions.ANY`
+    return Steps.delete(expiry.key().decodeKey(), Versions.ofTimestamp(expiry.version()));
+  }
+}

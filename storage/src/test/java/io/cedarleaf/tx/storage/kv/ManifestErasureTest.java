@@ -38,6 +38,8 @@ class ManifestErasureTest {
 
   private KeyValueStore openLargeStore(RocksResources resources) throws IOException {
     try (var rows = RocksStore.open(directory, resources)) {
+      // Stores the version row. Otherwise these rows, which have no checksums, would be converted.
+      rows.flush();
       for (int row = 1; row <= TABLE_FILE_COUNT; row++) {
         ingestRow(rows, Table.DATA, Bytes.concat(Ints.toByteArray(0), Ints.toByteArray(row)));
       }

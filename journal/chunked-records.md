@@ -27,6 +27,9 @@ The minimum rate also replaces a retransmission timer: after a lost window, the 
 the shortest round trip included a whole chunk. The leadership then moved to another node, which sent the entry again: 25.3 MB in place of 16.8 MB. The target is now 10 ms,
 below the 25 ms at which a node counts as slow, and a chunk is a sixteenth of the window. So short a target would mistake a busy loop for a queue, so both loops' timer lag is subtracted.
 
+A second one: the receiver first required its chunks in order, as one connection delivers them. A simulated node with four loops, which gives each frame to a random loop,
+then never completed a commit of 1.5 MiB. A change of route reorders real chunks too, so they may now arrive in any order.
+
 **Results.** One run each on real processes behind rate-limiting proxies, on a machine with twice as many runnable threads as cores:
 
 | Case | Result |

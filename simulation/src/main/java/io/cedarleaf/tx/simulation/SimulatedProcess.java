@@ -5,7 +5,7 @@ import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
-import io.cedarleaf.tx.storage.file.DiskBudget;
+import io.cedarleaf.tx.server.loop.context.NodeResources;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -29,7 +29,7 @@ final class SimulatedProcess {
   private final EventQueue events;
   private final RandomGenerator random;
   private final long clockOriginNanos;
-  private final DiskBudget diskBudget = new DiskBudget();
+  private final NodeResources nodeResources = new NodeResources();
   private final NodeMemoryBudget budget = NodeMemoryBudget.createForProcess(HEAP_BYTES, HEAP_BYTES);
   private final List<NodeLoop> loops = new ArrayList<>();
   private final List<Environment> environments = new ArrayList<>();
@@ -269,8 +269,8 @@ final class SimulatedProcess {
     }
 
     @Override
-    public DiskBudget getDiskBudget() {
-      return diskBudget;
+    public NodeResources getNodeResources() {
+      return nodeResources;
     }
 
     @Override

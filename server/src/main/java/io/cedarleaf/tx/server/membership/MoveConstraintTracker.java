@@ -23,6 +23,7 @@ final class MoveConstraintTracker {
   private final Map<Integer, DiskState> disksByNodeId = new HashMap<>();
   private final Map<Integer, Long> exhaustionTicksByNodeId = new HashMap<>();
   private final Map<Integer, Wait> waitsByGroup = new HashMap<>();
+  private final Map<Integer, Long> copyReportTicksByGroup = new HashMap<>();
 
   void addMessage(int sourceId, MembershipMessage message, ClusterMap map, long nowTick) {
     int group = message.getWaitingGroup();
@@ -34,6 +35,8 @@ final class MoveConstraintTracker {
       } else {
         exhaustionTicksByNodeId.remove(sourceId);
       }
+    } else if (message.hasCopiedGroup() && ShardMap.of(map).hasGroup(message.getCopiedGroup())) {
+      copyReportTicksByGroup.put(message.getCopiedGroup(), nowTick);
     } else if (message.hasWaitingGroup() && ShardMap.of(map).hasGroup(group)) {
       waitsByGroup.merge(
           group, new Wait(nowTick, nowTick), (old, _) -> new Wait(old.firstTick(), nowTick));
@@ -59,6 +62,14 @@ final class MoveConstraintTracker {
             constraints.exhaustedIds().set(nodeId, nowTick - startTick >= exhaustionTimeoutTicks));
     waitsByGroup.keySet().removeIf(group -> !Sharding.getPlacement(map, group).hasMove());
     waitsByGroup.values().removeIf(wait -> nowTick - wait.lastTick() > WAIT_REPORT_TIMEOUT_TICKS);
+    copyReportTicksByGroup
+        .entrySet()
+        .removeIf(
+            report ->
+                !Sharding.getPlacement(map, report.getKey()).hasMove()
+                    || nowTick - report.getValue() > WAIT_REPORT_TIMEOUT_TICKS);
+    // mutation membership-copied-move: delete statement
+    copyReportTicksByGroup.keySet().forEach(constraints.copiedGroups()::set);
     waitsByGroup.keySet().forEach(space.transferredGroups()::set);
     waitsByGroup.forEach(
         (group, wait) ->

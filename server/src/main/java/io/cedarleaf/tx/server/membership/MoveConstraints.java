@@ -9,6 +9,7 @@ import java.util.BitSet;
  * @param failedDiskIds the nodes whose disk has been blocked for the rebuild delay
  * @param exhaustedIds the nodes whose disk has been exhausted for the rebuild delay
  * @param waitingGroups the groups whose move transfers nothing, and counts toward no limit
+ * @param copiedGroups the groups whose move transfers nothing, and so leaves its targets to others
  * @param space the limits that follow from the available disk space
  */
 record MoveConstraints(
@@ -16,12 +17,13 @@ record MoveConstraints(
     BitSet failedDiskIds,
     BitSet exhaustedIds,
     BitSet waitingGroups,
+    BitSet copiedGroups,
     SpaceConstraints space) {
   MoveConstraints() {
     this(new SpaceConstraints());
   }
 
   MoveConstraints(SpaceConstraints space) {
-    this(new BitSet(), new BitSet(), new BitSet(), new BitSet(), space);
+    this(new BitSet(), new BitSet(), new BitSet(), new BitSet(), new BitSet(), space);
   }
 }

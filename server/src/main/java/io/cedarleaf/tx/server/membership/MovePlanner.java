@@ -74,8 +74,9 @@ final class MovePlanner {
   private final int[] incomingCounts;
   private int availableMoveCount;
 
-  /** Excludes the groups that this plan has given another target. */
+  // These exclude the groups that this plan has given another target.
   private final BitSet waitingGroups = new BitSet();
+  private final BitSet copiedGroups = new BitSet();
 
   private final List<Integer> candidateIds = new ArrayList<>();
 
@@ -98,6 +99,7 @@ final class MovePlanner {
     this.editor = editor;
     this.health = health;
     waitingGroups.or(constraints.waitingGroups());
+    copiedGroups.or(constraints.copiedGroups());
     nodes = editor.getMap().getNodesList();
     shardMap = ShardMap.of(editor.getMap());
     groupCount = shardMap.getGroupCount();
@@ -191,7 +193,9 @@ final class MovePlanner {
     // A move that waits for a node to return transfers nothing, and must not block a repair.
     if (isCountedMove(group)) {
       availableMoveCount -= weight;
-      listIncomingIds(group).forEach(nodeId -> incomingCounts[nodeId] += weight);
+      if (!copiedGroups.get(group)) {
+        listIncomingIds(group).forEach(nodeId -> incomingCounts[nodeId] += weight);
+      }
     }
   }
 
@@ -510,6 +514,7 @@ final class MovePlanner {
     }
     addToCounts(group, -1);
     waitingGroups.clear(group);
+    copiedGroups.clear(group);
     editor.putPlacement(group, placement);
     addToCounts(group, 1);
     deferredSourceIdsByShard.remove(group);

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
+import io.cedarleaf.tx.server.loop.context.NodeResources;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.FrameChannel;
@@ -21,7 +22,6 @@ import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
 import io.cedarleaf.tx.server.transport.TurnEventLoop;
-import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.file.DiskDirectory;
 import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
@@ -75,7 +75,7 @@ public final class LoopThread
   private final StageMetrics stageMetrics;
 
   /** Only that of loop 0 is used. */
-  private final DiskBudget diskBudget = new DiskBudget();
+  private final NodeResources nodeResources = new NodeResources();
 
   private final NodeMemoryBudget budget;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -398,8 +398,8 @@ public final class LoopThread
   }
 
   @Override
-  public DiskBudget getDiskBudget() {
-    return siblings.apply(0).diskBudget;
+  public NodeResources getNodeResources() {
+    return siblings.apply(0).nodeResources;
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.raft.memory.BufferPool;
-import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
@@ -179,8 +178,8 @@ public final class LoopContext implements StorageEnvironment {
     return environment.getMemoryBudget();
   }
 
-  public DiskBudget getDiskBudget() {
-    return environment.getDiskBudget();
+  public NodeResources getNodeResources() {
+    return environment.getNodeResources();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server.loop.context;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
@@ -75,8 +74,8 @@ public interface LoopEnvironment {
     return NodeMemoryBudget.UNLIMITED;
   }
 
-  /** Returns the budget that all loops of the node share. Not called before they all exist. */
-  DiskBudget getDiskBudget();
+  /** Returns the same for all loops of the node. Not called before they all exist. */
+  NodeResources getNodeResources();
 
   /** Returns the pool of frames. sendToNode and sendToLoop take ownership of theirs. */
   ByteBufAllocator getFrameAllocator();

@@ -46,7 +46,7 @@ public final class InstallSpace {
 
   /** Returns whether the install of group may start. If not, frees space; call it again later. */
   public boolean tryReserveSpace(int group, long sizeBytes) {
-    DiskBudget budget = context.getDiskBudget();
+    DiskBudget budget = context.getNodeResources().diskBudget();
     // mutation repair-install-space: replace statement with `long roomBytes = Long.MAX_VALUE;`
     long roomBytes = Use.REPAIRS.measureRoomBytes(keyValueStore.getBlobOptions().directory());
     if (sizeBytes == 0
@@ -65,7 +65,7 @@ public final class InstallSpace {
   public void releaseSpace(int group) {
     Long sizeBytes = reservedBytesByGroup.remove(group);
     if (sizeBytes != null) {
-      context.getDiskBudget().release(sizeBytes);
+      context.getNodeResources().diskBudget().release(sizeBytes);
     }
   }
 

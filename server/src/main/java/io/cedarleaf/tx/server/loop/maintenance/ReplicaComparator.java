@@ -368,7 +368,13 @@ public final class ReplicaComparator implements LoopComponent {
       long delayNanos = options.getDelayNanos(reply.getDigest().getSizeBytes());
       nextRoundNanos = context.getNowNanos() + RATE_DIVISOR * delayNanos;
       nextCheckRoundNanos =
-          context.getNowNanos() + computeCheckDelayNanos(reply.getDigest().getSizeBytes());
+          context
+              .getNodeResources()
+              .checkRate()
+              .addWork(
+                  reply.getDigest().getSizeBytes(),
+                  getCheckRate(),
+                  current.deadlineNanos() - ROUND_TIMEOUT_NANOS);
       PromotionCheck check = replica.getComparison().promotionCheck;
       check.restartTimeout(context.getNowNanos());
       if (current.round().getExtraSliceCount() > 0
@@ -468,19 +474,17 @@ public final class ReplicaComparator implements LoopComponent {
   }
 
   private int computeExtraSliceCount() {
-    long sliceNanos = Math.max(1, computeCheckDelayNanos(options.stepBytes()));
+    long sliceNanos = Math.max(1, SECONDS.toNanos(options.stepBytes()) / getCheckRate());
     return Math.clamp(CHECK_ROUND_NANOS / sliceNanos - 1, 0, MAX_EXTRA_SLICE_COUNT);
   }
 
-  /** A move waits for a check, which therefore gets the higher of the two whole rates. */
-  private long computeCheckDelayNanos(long sizeBytes) {
-    return Math.min(options.getDelayNanos(sizeBytes), computeMoveDelayNanos(sizeBytes));
-  }
-
-  private long computeMoveDelayNanos(long sizeBytes) {
-    return SECONDS.toNanos(sizeBytes)
-        * context.getIdentity().loopCount()
-        / Math.max(1, context.getMap().getMoveSettings().getBytesPerSecond());
+  /**
+   * Returns the node's rate. A move waits for two passes, which must keep up with the snapshots.
+   */
+  private long getCheckRate() {
+    return Math.max(
+        options.bytesPerSecond() * context.getIdentity().loopCount(),
+        2 * context.getMap().getMoveSettings().getBytesPerSecond());
   }
 
   private static boolean endsPassWithDivergence(ComparisonVerdict verdict) {

@@ -1,8 +1,12 @@
 package io.cedarleaf.tx.server.loop.messaging;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.server.frame.ChunkHeader;
 import io.cedarleaf.tx.server.frame.FrameLayout;
@@ -19,6 +23,7 @@ import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,23 +33,23 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the chunks that one loop receives. A record with a missing chunk is lost, and so is one
- * without room: any number of nodes may send one at the same moment.
+ * Joins the chunks that one loop receives, in any order. A record with a missing chunk is lost, and
+ * so is one without room: any number of nodes may send one at the same moment.
  */
 public final class ChunkAssembler implements LoopComponent, RecordHandler {
 
   private record Source(int nodeId, int loopIndex) {}
 
-  /** The writer index of frame is the size that has arrived. */
+  private record FrameKey(Source source, long position, int sizeBytes) {}
+
   private static final class PartialFrame {
-    final long position;
+    final RangeSet<Integer> receivedOffsets = TreeRangeSet.create();
     final ByteBuf frame;
     final MemoryReservation reservation;
     long receivedNanos;
 
-    PartialFrame(long position, ByteBuf frame, MemoryReservation reservation) {
+    PartialFrame(ByteBuf frame, MemoryReservation reservation) {
       this.reservation = reservation;
-      this.position = position;
       this.frame = frame;
     }
   }
@@ -54,7 +59,10 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
   private final ByteBufAllocator allocator;
   private final Consumer<ByteBuf> frameConsumer;
   private final UnsafeBuffer chunkView = BufferViews.createView();
-  private final Map<Source, PartialFrame> framesBySource = new LinkedHashMap<>();
+  private final Map<FrameKey, PartialFrame> partialFrames = new LinkedHashMap<>();
+
+  /** The last frame of each source that had no room. Its later chunks must not take any. */
+  private final Map<Source, FrameKey> droppedFrames = new HashMap<>();
 
   /** frameConsumer gets each complete frame, which is valid during the call. */
   public ChunkAssembler(
@@ -70,11 +78,12 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
 
   /** Returns whether a large record of kind from nodeId has arrived in part. */
   public boolean isReceiving(int nodeId, RecordKind kind) {
-    return !framesBySource.isEmpty()
-        && framesBySource.entrySet().stream()
+    return !partialFrames.isEmpty()
+        && partialFrames.entrySet().stream()
             .anyMatch(
                 entry ->
-                    entry.getKey().nodeId == nodeId
+                    entry.getKey().source.nodeId == nodeId
+                        && entry.getValue().receivedOffsets.contains(0)
                         && FrameLayout.startsWithKind(entry.getValue().frame, kind));
   }
 
@@ -100,24 +109,24 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
     int sizeBytes = record.getBody().capacity() - ChunkHeader.SIZE_BYTES;
     var source = new Source(record.getOriginNodeId(), header.loopIndex());
     acknowledgeChunk(source, header, sizeBytes);
+    // mutation chunk-same-frame: replace `header.getFramePosition()` with `0`
+    var key = new FrameKey(source, header.getFramePosition(), header.frameBytes());
     PartialFrame partial =
-        header.offset() == 0 ? startFrame(source, header) : framesBySource.get(source);
-    // mutation chunk-same-frame: delete `|| partial.position != header.getFramePosition()`
-    // mutation chunk-order: delete `|| partial.frame.writerIndex() != header.offset()`
-    if (partial == null
-        || partial.position != header.getFramePosition()
-        || partial.frame.writerIndex() != header.offset()
-        || partial.frame.maxCapacity() != header.frameBytes()) {
+        partialFrames.containsKey(key) ? partialFrames.get(key) : startFrame(key);
+    if (partial == null) {
       return;
     }
+    partialFrames.put(key, partial);
     partial.receivedNanos = context.getTaskStartNanos();
     FrameLayout.wrapRange(chunkView, partial.frame, header.offset(), sizeBytes);
     chunkView.putBytes(0, record.getBody(), ChunkHeader.SIZE_BYTES, sizeBytes);
     BufferViews.clearView(chunkView);
-    if (partial.frame.writerIndex(header.offset() + sizeBytes).writerIndex()
-        == header.frameBytes()) {
+    partial.receivedOffsets.add(Range.closedOpen(header.offset(), header.offset() + sizeBytes));
+    // mutation chunk-complete: replace condition with `header.offset() + sizeBytes ==
+    // key.sizeBytes`
+    if (partial.receivedOffsets.encloses(Range.closedOpen(0, key.sizeBytes))) {
       frameConsumer.accept(partial.frame);
-      removeFrame(source);
+      removeFrame(key);
     }
   }
 
@@ -135,43 +144,39 @@ public final class ChunkAssembler implements LoopComponent, RecordHandler {
   }
 
   /** Returns null if there is no room. */
-  private @Nullable PartialFrame startFrame(Source source, ChunkHeader header) {
-    removeFrame(source);
-    var reservation = new MemoryReservation(context.getMemoryBudget(), Use.RECEIVED_FRAMES);
-    // mutation memory-partial-frames: replace condition with `false`
-    if (!reservation.tryResize(header.frameBytes())) {
-      context.countEvent(LoopEvent.LARGE_RECORD_DROPPED);
+  private @Nullable PartialFrame startFrame(FrameKey key) {
+    if (key.equals(droppedFrames.get(key.source))) {
       return null;
     }
-    var partial =
-        new PartialFrame(
-            header.getFramePosition(),
-            allocator.buffer(header.frameBytes(), header.frameBytes()),
-            reservation);
-    framesBySource.put(source, partial);
-    return partial;
+    var reservation = new MemoryReservation(context.getMemoryBudget(), Use.RECEIVED_FRAMES);
+    // mutation memory-partial-frames: replace condition with `false`
+    if (!reservation.tryResize(key.sizeBytes)) {
+      context.countEvent(LoopEvent.LARGE_RECORD_DROPPED);
+      droppedFrames.put(key.source, key);
+      return null;
+    }
+    return new PartialFrame(
+        allocator.buffer(key.sizeBytes).writerIndex(key.sizeBytes), reservation);
   }
 
-  private void removeFrame(Source source) {
-    PartialFrame partial = framesBySource.remove(source);
-    if (partial != null) {
-      partial.reservation.release();
-      partial.frame.release();
-    }
+  private void removeFrame(FrameKey key) {
+    PartialFrame partial = requireNonNull(partialFrames.remove(key));
+    partial.reservation.release();
+    partial.frame.release();
   }
 
   @Override
   public void tick(long tickNumber) {
-    if (!framesBySource.isEmpty()) {
+    if (!partialFrames.isEmpty()) {
       long oldestNanos = context.getTaskStartNanos() - ChunkSender.SILENCE_TIMEOUT_NANOS;
-      Map<Source, PartialFrame> expiredFrames =
-          Maps.filterValues(framesBySource, partial -> partial.receivedNanos - oldestNanos < 0);
+      Map<FrameKey, PartialFrame> expiredFrames =
+          Maps.filterValues(partialFrames, partial -> partial.receivedNanos - oldestNanos < 0);
       List.copyOf(expiredFrames.keySet()).forEach(this::removeFrame);
     }
   }
 
   @Override
   public void close() {
-    List.copyOf(framesBySource.keySet()).forEach(this::removeFrame);
+    List.copyOf(partialFrames.keySet()).forEach(this::removeFrame);
   }
 }

@@ -73,6 +73,9 @@ public final class MoveExecutor implements LoopComponent {
           && !hasPendingTransfer(replica, placement.getMove())) {
         sendToMetadataGroup(MembershipMessage.newBuilder().setWaitingGroup(replica.getGroup()));
       }
+      if (placement.hasMove() && raft.isLeader() && isCopied(replica, placement.getMove())) {
+        sendToMetadataGroup(MembershipMessage.newBuilder().setCopiedGroup(replica.getGroup()));
+      }
       if (raft.isLeader()
           && replica.getLastLoss().getTerm()
               > Sharding.getLossTerm(context.getMap(), replica.getGroup())) {
@@ -90,6 +93,15 @@ public final class MoveExecutor implements LoopComponent {
       report.getCommittedPositionBuilder().setIndex(applied.getIndex()).setTerm(applied.getTerm());
       sendToMetadataGroup(MembershipMessage.newBuilder().setLossReport(report));
     }
+  }
+
+  /** Returns whether the targets have the data, and the move waits for a comparison pass. */
+  private static boolean isCopied(ReplicaDriver replica, Move move) {
+    PromotionCheck check = replica.getComparison().promotionCheck;
+    return check.belongsTo(replica.getTerm(), move.getEpoch())
+        && check.isPending(replica.getTerm())
+        && listLearnerIds(replica.getRaft().getMembership(), move, replica.getVoterIds()).stream()
+            .allMatch(replica.getRaft()::isCaughtUp);
   }
 
   private static boolean hasPendingTransfer(ReplicaDriver replica, Move move) {

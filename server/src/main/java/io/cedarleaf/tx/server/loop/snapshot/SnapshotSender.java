@@ -6,7 +6,6 @@ import io.cedarleaf.tx.server.loop.context.LoopComponent;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
-import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
@@ -36,9 +35,6 @@ public final class SnapshotSender implements LoopComponent {
   private static final int MAX_TRANSFER_COUNT = 4;
   private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
-
-  /** Keeps a throttled transfer within SILENCE_TIMEOUT_NANOS, even after a very large row. */
-  private static final long MAX_THROTTLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final int MIN_CHUNKS_PER_SECOND = 4;
 
@@ -128,12 +124,8 @@ public final class SnapshotSender implements LoopComponent {
     transfers.forEach(Transfer::closeExports);
   }
 
-  /** Returns one throttled transfer's share of the node's limit, in bytes per second. */
-  private long getThrottledRate() {
-    long transferCount = transfers.stream().filter(t -> t.request.isThrottled()).count();
-    long shareCount = Math.max(1, transferCount) * context.getIdentity().loopCount();
-    return Math.max(
-        MIN_CHUNKS_PER_SECOND, context.getMap().getMoveSettings().getBytesPerSecond() / shareCount);
+  private long getMoveRate() {
+    return context.getMap().getMoveSettings().getBytesPerSecond();
   }
 
   private final class Transfer {
@@ -150,6 +142,7 @@ public final class SnapshotSender implements LoopComponent {
     private long lastProgressNanos = lastStatusNanos;
     private long lastResendNanos = lastStatusNanos;
     private long nextReadNanos = startNanos;
+    private long readStartNanos;
     private boolean accepted;
     private ReplicaStore.@Nullable Export verification;
 
@@ -194,20 +187,30 @@ public final class SnapshotSender implements LoopComponent {
       long nowNanos = context.getNowNanos();
       holdLaterEntries();
       SnapshotMessage oldest = unacknowledged.peek();
+      if (nowNanos - nextReadNanos < 0) {
+        lastProgressNanos = nowNanos;
+      }
       if (!request.isCurrent()
           || nowNanos - lastStatusNanos > SILENCE_TIMEOUT_NANOS
           || nowNanos - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {
         finishTransfer(false);
-      } else if (oldest != null && nowNanos - lastResendNanos > RESEND_INTERVAL_NANOS) {
-        // mutation chunk-snapshot-poll: replace `oldest.hasChunk()` with `false`
-        if (oldest.hasChunk()) {
-          lastResendNanos = nowNanos;
-          frameBatcher.send(
-              request.targetId(), oldest.toBuilder().setPoll(!isSendingChunk()).build());
-        } else {
+      } else if (nowNanos - lastResendNanos > RESEND_INTERVAL_NANOS) {
+        // mutation chunk-snapshot-poll: replace `!oldest.hasChunk()` with `true`
+        if (oldest != null && !oldest.hasChunk()) {
           resendMessage(oldest);
+        } else {
+          pollReceiver(oldest);
         }
       }
+    }
+
+    /** Without an unacknowledged chunk, this only keeps both ends from timing out. */
+    private void pollReceiver(@Nullable SnapshotMessage oldest) {
+      lastResendNanos = context.getNowNanos();
+      SnapshotMessage.Builder poll =
+          SnapshotMessage.newBuilder().setPoll(oldest != null && !isSendingChunk());
+      frameBatcher.send(
+          request.targetId(), completeMessage(poll, oldest == null ? 0 : oldest.getSequence()));
     }
 
     private boolean isSendingChunk() {
@@ -286,9 +289,10 @@ public final class SnapshotSender implements LoopComponent {
         return;
       }
       reading = true;
+      readStartNanos = context.getNowNanos();
       long maxBytes = context.getOptions().snapshotChunkBytes();
       if (request.isThrottled()) {
-        maxBytes = Math.min(maxBytes, getThrottledRate() / MIN_CHUNKS_PER_SECOND);
+        maxBytes = Math.min(maxBytes, Math.max(1, getMoveRate() / MIN_CHUNKS_PER_SECOND));
       }
       export.readChunk((int) maxBytes, this::sendChunk);
     }
@@ -299,27 +303,28 @@ public final class SnapshotSender implements LoopComponent {
       exhausted = chunk.isEmpty();
       send(SnapshotMessage.newBuilder().setChunk(chunk));
       if (request.isThrottled()) {
-        // Reads resume at ticks, so up to one tick of unused time carries over.
-        long earliestNanos = context.getNowNanos() - TickTimer.TICK_NANOS;
-        long delayNanos = chunk.size() * 1_000_000_000L / getThrottledRate();
         nextReadNanos =
-            earliestNanos
-                + Math.max(0, nextReadNanos - earliestNanos)
-                + Math.min(delayNanos, MAX_THROTTLE_NANOS);
+            context
+                .getNodeResources()
+                .snapshotRate()
+                .addWork(chunk.size(), getMoveRate(), readStartNanos);
         context.countEvent(LoopEvent.SNAPSHOT_THROTTLED);
       }
       readNextChunk();
     }
 
     private void send(SnapshotMessage.Builder builder) {
-      SnapshotMessage message =
-          builder
-              .setGroup(request.replica().getGroup())
-              .setTransferId(id)
-              .setSequence(nextSequence++)
-              .build();
+      SnapshotMessage message = completeMessage(builder, nextSequence++);
       unacknowledged.add(message);
       frameBatcher.send(request.targetId(), message);
+    }
+
+    private SnapshotMessage completeMessage(SnapshotMessage.Builder builder, long sequence) {
+      return builder
+          .setGroup(request.replica().getGroup())
+          .setTransferId(id)
+          .setSequence(sequence)
+          .build();
     }
 
     private void finishTransfer(boolean installed) {

@@ -49,7 +49,9 @@ class ChunkTest {
   }
 
   @Test
-  @DetectsMutation(name = "chunk-order", rule = "A record with a missing chunk is not delivered.")
+  @DetectsMutation(
+      name = "chunk-complete",
+      rule = "A record with a missing chunk is not delivered.")
   void dropsARecordWithALostChunk() {
     sender.sendRecord(RECEIVER_ID, 3 << 20, 1);
     sender.sendRecord(RECEIVER_ID, 1 << 20, 2);
@@ -78,8 +80,19 @@ class ChunkTest {
     secondFrames.subList(1, secondFrames.size()).forEach(receiver::receiveFrame);
 
     assertThat(receiver.records.size()).isZero();
-    secondFrames.forEach(receiver::receiveFrame);
+    receiver.receiveFrame(secondFrames.getFirst());
     assertThat(receiver.records.equals(List.of(createBody(600 << 10, 2)))).isTrue();
+  }
+
+  @Test
+  void joinsReorderedAndDuplicatedChunks() {
+    sender.sendRecord(RECEIVER_ID, 1 << 20, 1);
+    List<FrameCopy> frames = sender.sendWithoutAcknowledgments(20);
+
+    receiver.receiveFrame(frames.get(1));
+    frames.reversed().forEach(receiver::receiveFrame);
+
+    assertThat(receiver.records.equals(List.of(createBody(1 << 20, 1)))).isTrue();
   }
 
   @Test

@@ -5,7 +5,7 @@ import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.frame.FrameReader;
 import io.cedarleaf.tx.server.frame.FrameRecord;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
-import io.cedarleaf.tx.storage.file.DiskBudget;
+import io.cedarleaf.tx.server.loop.context.NodeResources;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -21,7 +21,7 @@ final class FakeEnvironment implements LoopEnvironment {
   final List<FrameRecord> recordsToEachProcess = new ArrayList<>();
   final TreeSet<Long> timerNanos = new TreeSet<>();
   final NodeMemoryBudget budget = NodeMemoryBudget.createForProcess(384 << 20, 384 << 20);
-  final DiskBudget diskBudget = new DiskBudget();
+  final NodeResources nodeResources = new NodeResources();
   long nowNanos;
   RandomGenerator random = new SplittableRandom(1);
 
@@ -78,8 +78,8 @@ final class FakeEnvironment implements LoopEnvironment {
   }
 
   @Override
-  public DiskBudget getDiskBudget() {
-    return diskBudget;
+  public NodeResources getNodeResources() {
+    return nodeResources;
   }
 
   @Override

@@ -78,6 +78,8 @@ and could stay below the write rate, so that a follower never catches up. The si
 
 ## Placement by load
 
+[even-loops.md](even-loops.md) has since replaced this measure of load, and limited evacuations.
+
 A group's cost is estimated from its share of its loop's calls, which needs one increment per call and no clock. In `LoadPlacementTest`,
 the viral counter's node, with a processor 1.6 times slower, went from 8 leaders to 2 in 25 s, and from 86% to 80% utilization; its peers
 rose from 52% to 61%. Nothing moved afterward. The gain is small because the node keeps the hot shard and follows all others.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedCpu {
   // The costs at a cost factor of 1.
   private static final long TASK_NANOS = 2_000;
-  static final long REQUEST_NANOS = 2_000;
+  private static final long REQUEST_NANOS = 2_000;
   static final long RESPONSE_NANOS = 1_000;
   private static final long FRAME_NANOS = 10_000;
   private static final long RECORD_NANOS = 3_000;
@@ -30,6 +30,7 @@ final class SimulatedCpu {
   private long busyNanos;
   private boolean busy;
   private long packetNanos = FRAME_NANOS;
+  private long requestNanos = REQUEST_NANOS;
 
   /** scheduler runs a task of the process after a delay in nanoseconds. */
   SimulatedCpu(EventQueue events, ObjLongConsumer<Runnable> scheduler, DoubleSupplier costFactor) {
@@ -64,6 +65,15 @@ final class SimulatedCpu {
 
   void setPacketNanos(long costNanos) {
     packetNanos = costNanos;
+  }
+
+  /** Charges the start of one client request. */
+  void chargeRequest() {
+    chargeNanos(requestNanos);
+  }
+
+  void setRequestNanos(long costNanos) {
+    requestNanos = costNanos;
   }
 
   /** Charges the handling of recordCount messages with a total of sizeBytes. */

@@ -226,6 +226,13 @@ public final class SimulatedNode {
     applyPacketCost();
   }
 
+  /** Replaces the cost of a client request, until the process ends. */
+  void setRequestCost(Duration cost) {
+    runOnProcess(
+        current ->
+            current.getLoops().forEach(loop -> current.getCpu(loop).setRequestNanos(cost.toNanos())));
+  }
+
   /** Returns the packets from and to clients since {@link #setPacketCost}. */
   long getClientPacketCount() {
     return clientPacketCount;

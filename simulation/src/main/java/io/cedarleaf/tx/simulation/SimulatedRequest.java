@@ -33,7 +33,7 @@ final class SimulatedRequest implements RequestInbox.Batch, ResponseSink {
 
   @Override
   public boolean submitNextRequest(NodeLoop loop) {
-    cpu.chargeNanos(SimulatedCpu.REQUEST_NANOS);
+    cpu.chargeRequest();
     loop.submit(view, this);
     // Exposes a later use of the bytes, which a server reuses.
     Arrays.fill(view.getBytes().getArray(), (byte) 0xDB);

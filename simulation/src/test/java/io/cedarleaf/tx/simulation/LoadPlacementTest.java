@@ -68,6 +68,47 @@ class LoadPlacementTest {
     assertThat(load.getEventCount("slowness_detected")).isZero();
   }
 
+  @Test
+  void keepsLeadersOnASlowDiskThatTheQuorumOfBusyLoopsNeeds() {
+    setCostFactors(COST_FACTOR);
+    cluster.getNode((viralNodeId + 1) % 3).kill();
+    load.runLoad(5);
+    SimulatedNode slowNode = cluster.getNode((viralNodeId + 2) % 3);
+    slowNode.setDiskDelay(Duration.ofMillis(60));
+    load.runLoad(4);
+
+    assertThat(load.getEventCount("slowness_detected")).isOne();
+    assertThat(load.getLeaderCount(slowNode.getId())).isGreaterThan(SHARD_COUNT / 3);
+  }
+
+  @Test
+  void evacuatesABlockedDiskEvenOntoSaturatedLoops() {
+    setCostFactors(5 * COST_FACTOR);
+    load.runLoad(3);
+    cluster.getNode(viralNodeId).setDiskStalled(true);
+    load.runLoad(5);
+
+    assertThat(load.getLeaderCount(viralNodeId)).isZero();
+  }
+
+  @Test
+  void refillsAnEvacuatedLoopInOneStepAndThenRests() {
+    setCostFactors(1.5 * COST_FACTOR);
+    SimulatedNode node = cluster.getNode((viralNodeId + 1) % 3);
+    load.runLoad(2);
+    node.setDiskDelay(Duration.ofMillis(60));
+    load.runLoad(2);
+    node.setDiskDelay(Duration.ZERO);
+    assertThat(load.getLeaderCount(node.getId())).isLessThan(3);
+    load.runLoad(14);
+    assertThat(load.getLeaderCount(node.getId())).isGreaterThanOrEqualTo(SHARD_COUNT / 4);
+
+    load.runLoad(10);
+    long electionCount = load.getEventCount("leadership_started");
+    load.runLoad(10);
+    assertThat(load.getEventCount("leadership_started")).isEqualTo(electionCount);
+  }
+
   /** Lets node run for under half of the time. */
   private void shareCore(SimulatedNode node) {
     node.setPaused(true);

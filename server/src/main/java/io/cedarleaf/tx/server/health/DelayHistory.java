@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** The longest delay of one resource or link in each recent interval, and which were excessive. */
 final class DelayHistory {
-  private static final int PEER_FACTOR = 3;
+  static final int PEER_FACTOR = 3;
   private static final int WINDOW_INTERVAL_COUNT = 16;
 
   /** A delay is excessive above PEER_FACTOR times the peers' delay plus this. */

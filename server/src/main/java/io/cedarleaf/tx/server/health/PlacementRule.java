@@ -1,40 +1,46 @@
 package io.cedarleaf.tx.server.health;
 
 /**
- * Decides whether the leadership of a group may move between two healthy loops. No move that one
- * method permits is undone by the other. All values are fractions from 0 to 1.
+ * Decides from two loads whether the leadership of a group may move between their loops. No move
+ * that one method permits is undone by another. See docs/leader-placement.md.
  *
- * @param utilization the CPU utilization of the loop that leads the group
- * @param callShare the group's share of the calls that this loop serves
+ * @param load of the loop that leads the group: its CPU utilization plus the share of the time for
+ *     which its timer is overdue, so from 0 to 2
+ * @param cost the load that moves with the group's leadership
  */
-public record PlacementRule(double utilization, double callShare) {
-  /** The rest of a loop's time goes to its followers, and stays when a leader moves. */
-  private static final double LEADER_SHARE = 2.0 / 3;
-
-  private static final double LIGHT_UTILIZATION = 0.5;
+public record PlacementRule(double load, double cost) {
+  private static final double LIGHT_LOAD = 0.5;
   private static final double MARGIN = 0.1;
+
+  /** Batches shrink when a loop has time, so a utilization near 1 alone is no saturation. */
+  private static final double SATURATED_LOAD = 1.2;
+
   private static final double MIN_USEFUL_COST = 0.005;
   private static final double HOT_COST = 0.05;
 
-  /** A group with a larger share would only overload the next loop. */
-  private static final double MAX_CALL_SHARE = 0.5;
-
-  /** Returns the utilization that moves with the group's leadership. */
-  public double getCost() {
-    return LEADER_SHARE * utilization * callShare;
+  /** Returns whether the timer is so late that any loop with room is a better leader. */
+  public boolean isOverloaded() {
+    return load > SATURATED_LOAD + MARGIN;
   }
 
   /** Returns whether this loop is busy, and the target would still be clearly less busy. */
-  public boolean relievesLoop(double targetUtilization) {
-    return utilization > LIGHT_UTILIZATION + MARGIN
-        && getCost() >= MIN_USEFUL_COST
-        && callShare <= MAX_CALL_SHARE
-        && targetUtilization + getCost() + MARGIN < utilization;
+  public boolean relievesLoop(double targetLoad) {
+    return load > LIGHT_LOAD + MARGIN
+        && cost >= MIN_USEFUL_COST
+        && targetLoad + cost < Math.min(load - MARGIN, SATURATED_LOAD);
   }
 
   /** Returns whether the group is not hot, and its preferred leader has room for it. */
-  public boolean permitsReturn(double preferredUtilization) {
-    return getCost() < HOT_COST
-        && preferredUtilization + getCost() <= Math.max(LIGHT_UTILIZATION, utilization - getCost());
+  public boolean permitsReturn(double preferredLoad) {
+    return cost < HOT_COST
+        && preferredLoad + cost <= Math.clamp(load - cost, LIGHT_LOAD, SATURATED_LOAD - MARGIN);
+  }
+
+  /**
+   * Returns whether the target has room for the group of a slow loop. If isNeededForQuorum, commits
+   * wait for the slow loop under any leader, which justifies no busy target.
+   */
+  public boolean permitsEvacuation(double targetLoad, boolean isNeededForQuorum) {
+    return targetLoad + cost < (isNeededForQuorum ? LIGHT_LOAD + MARGIN : SATURATED_LOAD);
   }
 }

@@ -78,6 +78,21 @@ public final class SlownessDetector {
     return peer == null ? 0 : peer.delays.getDiskNanos();
   }
 
+  /** Returns whether the delay that makes this loop slow is far above the last one of nodeId. */
+  public boolean isFarFaster(int nodeId) {
+    Peer peer = peersByNodeId.get(nodeId);
+    if (peer == null) {
+      return false;
+    }
+    long peerNanos =
+        switch (slowness.getResource()) {
+          case CPU -> peer.delays.getCpuNanos();
+          case DISK -> peer.delays.getDiskNanos();
+          default -> peer.delays.getNetworkNanos();
+        };
+    return NANOSECONDS.toMillis(DelayHistory.PEER_FACTOR * peerNanos) < slowness.getDelayMillis();
+  }
+
   public boolean isSlow() {
     return slowness.getResource() != Resource.NONE;
   }

@@ -6,6 +6,8 @@ import java.lang.management.ThreadMXBean;
 
 /** Measures the CPU utilization of one thread, which alone may call it. */
 final class CpuMeter {
+  private static final double MAX_PROCESS_UTILIZATION = 0.75;
+
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -14,17 +16,25 @@ final class CpuMeter {
   private long lastThreadNanos;
   private long lastProcessNanos = system.getProcessCpuTime();
 
-  /** Returns the thread's share of a core, or the process's share of all cores if that is more. */
+  private boolean shortOfCpu;
+
+  /** Returns the thread's share of a core since the last call. */
   double pollUtilization() {
     long nowNanos = System.nanoTime();
     long threadNanos = threads.getCurrentThreadCpuTime();
     long processNanos = system.getProcessCpuTime();
-    double usedNanos =
-        Math.max(threadNanos - lastThreadNanos, (processNanos - lastProcessNanos) / coreCount);
-    double utilization = usedNanos / Math.max(1, nowNanos - lastPollNanos);
+    double elapsedNanos = Math.max(1, nowNanos - lastPollNanos);
+    double utilization = (threadNanos - lastThreadNanos) / elapsedNanos;
+    shortOfCpu =
+        processNanos - lastProcessNanos > MAX_PROCESS_UTILIZATION * coreCount * elapsedNanos;
     lastPollNanos = nowNanos;
     lastThreadNanos = threadNanos;
     lastProcessNanos = processNanos;
     return Math.min(1, utilization);
+  }
+
+  /** Returns whether the process used most of its cores before the last pollUtilization. */
+  boolean isShortOfCpu() {
+    return shortOfCpu;
   }
 }

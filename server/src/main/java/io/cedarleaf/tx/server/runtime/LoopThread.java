@@ -298,6 +298,11 @@ public final class LoopThread
   }
 
   @Override
+  public boolean isShortOfCpu() {
+    return cpuMeter.isShortOfCpu();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Slowness.Resource;
 import io.cedarleaf.tx.server.proto.Delays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,5 +34,25 @@ class SlownessDetectorTest {
     }
 
     assertThat(detector.getSlowness().getResource()).isEqualTo(expectedResource);
+  }
+
+  @Test
+  void findsNoPeerFasterWhoseDiskHasSlowedDownToo() {
+    var detector = new SlownessDetector();
+    Delays healthyDelays = Delays.newBuilder().setDiskNanos(HEALTHY_NANOS).build();
+    long nowNanos = 0;
+    while (!detector.isSlow() && nowNanos < 10 * SlownessDetector.INTERVAL_NANOS) {
+      nowNanos += SlownessDetector.INTERVAL_NANOS;
+      detector.addLocalSamples(HEALTHY_NANOS, LAG_NANOS);
+      detector.addProbeReply(1, HEALTHY_NANOS, healthyDelays, nowNanos);
+      detector.addProbeReply(2, HEALTHY_NANOS, healthyDelays, nowNanos);
+      detector.finishInterval(0.1, nowNanos);
+    }
+    Delays slowDelays = Delays.newBuilder().setDiskNanos(LAG_NANOS / 2).build();
+    detector.addProbeReply(2, HEALTHY_NANOS, slowDelays, nowNanos);
+
+    assertThat(detector.isFarFaster(1)).isTrue();
+    assertThat(detector.isFarFaster(2)).isFalse();
+    assertThat(detector.isFarFaster(3)).isFalse();
   }
 }

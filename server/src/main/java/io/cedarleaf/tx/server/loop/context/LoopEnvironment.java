@@ -22,8 +22,13 @@ public interface LoopEnvironment {
   /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
   default void recordStage(CommitStage stage, long durationNanos) {}
 
-  /** Returns the fraction of the available CPU time that this loop used since the last call. */
+  /** Returns the fraction of one core that this loop's thread used since the last call. */
   double pollCpuUtilization();
+
+  /** Returns whether the node's cores were recently so busy that its threads wait for them. */
+  default boolean isShortOfCpu() {
+    return false;
+  }
 
   /** Returns whether over 1% of the recent packets to nodeId are known to have been lost. */
   default boolean pollPacketLoss(int nodeId) {

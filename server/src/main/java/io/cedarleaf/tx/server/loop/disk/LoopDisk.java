@@ -53,6 +53,7 @@ public final class LoopDisk implements AutoCloseable {
   private long appendedBytes;
   private long storeAvailableNanos;
   private long maxSyncNanos;
+  private long syncDelayNanos;
   private long loadWaitTicks;
   private long storeProgressNanos;
   private long polledBacklogBytes;
@@ -207,7 +208,7 @@ public final class LoopDisk implements AutoCloseable {
     long loadNanos = Math.max(0, loadWaitTicks - 1) * TickTimer.TICK_NANOS;
     long storeNanos = Math.max(nowNanos - storeAvailableNanos, loadNanos);
     long pendingNanos = syncStartNanos.isEmpty() ? 0 : nowNanos - syncStartNanos.peekLong();
-    long syncNanos = Math.max(maxSyncNanos, pendingNanos);
+    syncDelayNanos = Math.max(maxSyncNanos, pendingNanos);
     maxSyncNanos = 0;
     // An overloaded store makes progress, although its backlog may be full at every tick.
     long backlogBytes = store.getBacklogBytes();
@@ -223,9 +224,14 @@ public final class LoopDisk implements AutoCloseable {
             >= PROGRESS_TIMEOUT_NANOS;
     long stalledNanos = Math.max(singleLoadNanos, probeNanos);
     if (stalledNanos >= PROGRESS_TIMEOUT_NANOS) {
-      return Math.max(stalledNanos, Math.max(storeNanos, syncNanos));
+      return Math.max(stalledNanos, Math.max(storeNanos, syncDelayNanos));
     }
-    return Math.max(storeNanos, syncNanos);
+    return Math.max(storeNanos, syncDelayNanos);
+  }
+
+  /** Returns the longest wait for a sync that the last pollDelayNanos has covered. */
+  public long getSyncDelayNanos() {
+    return syncDelayNanos;
   }
 
   /** Returns whether a wait had exceeded PROGRESS_TIMEOUT_NANOS at the last pollDelayNanos. */

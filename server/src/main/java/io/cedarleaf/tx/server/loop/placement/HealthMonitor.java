@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop.placement;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.health.SlownessDetector;
@@ -28,6 +30,9 @@ public final class HealthMonitor implements LoopComponent {
 
   /** TCP's minimum. A lossy link stalls for this long about once a second, which few probes see. */
   private static final long RETRANSMISSION_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** With such a delay, even a saturated loop is a better leader. */
+  static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final LoopContext context;
   private final LoopEnvironment environment;
@@ -82,9 +87,26 @@ public final class HealthMonitor implements LoopComponent {
     return detector.isInBackoff(context.getTaskStartNanos());
   }
 
-  /** A saturated loop that shares its core has little CPU time, but its timer is late. */
-  double getUtilization() {
-    return Math.max(utilization, lagShare);
+  boolean isBlocked() {
+    return getSlowness().getDelayMillis() >= NANOSECONDS.toMillis(MIN_BLOCKED_NANOS);
+  }
+
+  /** See {@link SlownessDetector#isFarFaster}. */
+  boolean isFarFaster(int nodeId) {
+    return detector.isFarFaster(nodeId);
+  }
+
+  /** Returns the part of {@link #getLoad} that the loop's own work causes. */
+  double getOwnLoad() {
+    return utilization * (1 + lagShare);
+  }
+
+  /**
+   * Returns a value from 0 to 2. The utilization tells light loads apart. Near saturation, or on a
+   * shared core, only the lag of the timer still rises.
+   */
+  double getLoad() {
+    return utilization + lagShare;
   }
 
   @Override
@@ -96,7 +118,10 @@ public final class HealthMonitor implements LoopComponent {
   public void tick(long tickNumber) {
     long lagNanos = context.getTimer().getLagNanos();
     diskWaitNanos = disk.pollDelayNanos();
-    detector.addLocalSamples(Math.max(1, lagNanos), diskWaitNanos);
+    // The store's threads need much CPU time, and the log's thread almost none.
+    boolean mayWaitForCpu = environment.isShortOfCpu() && diskWaitNanos < MIN_BLOCKED_NANOS;
+    detector.addLocalSamples(
+        Math.max(1, lagNanos), mayWaitForCpu ? disk.getSyncDelayNanos() : diskWaitNanos);
     intervalLagNanos += Math.max(0, lagNanos);
     // Probes share the frames of heartbeats. Without them, a warm-up does not count as slowness.
     if (context.isWarm() && tickNumber % context.getOptions().raft().heartbeatTicks() == 0) {

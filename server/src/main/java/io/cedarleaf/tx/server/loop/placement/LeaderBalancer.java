@@ -21,8 +21,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 
 /**
  * Sends replica reports and moves leadership: away from a loop that is slow, draining or about to
@@ -32,7 +33,7 @@ public final class LeaderBalancer implements LoopComponent {
   private static final int DRAIN_INTERVAL_TICKS = 10;
 
   /**
-   * The utilization of both loops must reflect one move before the next. Not in ticks, because a
+   * The load of both loops must reflect one move before the next. Not in ticks, because a
    * saturated loop skips most of those.
    */
   private static final long BALANCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -40,15 +41,11 @@ public final class LeaderBalancer implements LoopComponent {
   /** An imbalance must last for this many intervals, so that a compaction moves no leader. */
   private static final int MIN_IMBALANCE_COUNT = 3;
 
-  /** Spreads even idle groups over the successors. */
-  private static final double MIN_EVACUATION_COST = 0.02;
-
   private static final int MAX_UNAPPLIED_COUNT = 256;
 
   /** How long a node must have accepted leadership before balancing gives it any. */
   private static final long STABLE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long MIN_BLOCKED_DISK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MIN_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(64).toNanos();
   private static final long HANDOVER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -59,13 +56,12 @@ public final class LeaderBalancer implements LoopComponent {
   private final LoopContext context;
   private final LoopDisk disk;
   private final HealthMonitor health;
-  private final IntUnaryOperator callCountPoller;
+  private final LoadEstimator estimator;
   private final FrameBatcher frameBatcher;
   private final SnapshotSender snapshotSender;
   private final Collection<ReplicaDriver> replicas;
   private final Map<Integer, Transfer> transfersByGroup = new HashMap<>();
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
-  private final Map<Integer, Double> callSharesByGroup = new HashMap<>();
   private long lastBalanceNanos;
   private int imbalanceCount;
   private boolean reportedSlow;
@@ -83,7 +79,7 @@ public final class LeaderBalancer implements LoopComponent {
       Collection<ReplicaDriver> replicas) {
     this.context = context;
     this.health = health;
-    this.callCountPoller = callCountPoller;
+    this.estimator = new LoadEstimator(health, callCountPoller);
     this.disk = disk;
     this.frameBatcher = frameBatcher;
     this.snapshotSender = snapshotSender;
@@ -116,20 +112,22 @@ public final class LeaderBalancer implements LoopComponent {
       reportedSlow = health.isSlow();
       replicas.forEach(this::sendReport);
       // mutation scrub-diverged-leader: delete statement
-      evacuateLeaders(ReplicaDriver::isQuarantined, Integer.MAX_VALUE);
+      evacuateLeaders((replica, _) -> replica.isQuarantined(), Integer.MAX_VALUE);
     }
     boolean isBalanceDue = context.getTaskStartNanos() - lastBalanceNanos >= BALANCE_INTERVAL_NANOS;
     if (isBalanceDue) {
       lastBalanceNanos = context.getTaskStartNanos();
-      updateCallShares();
+      estimator.finishInterval(replicas);
     }
-    if (stopping || health.isSlow()) {
-      evacuateLeaders(_ -> true, Integer.MAX_VALUE);
+    if (stopping) {
+      evacuateLeaders((_, _) -> true, Integer.MAX_VALUE);
       completeHandover();
     } else if (draining) {
-      if (tickNumber % DRAIN_INTERVAL_TICKS == 0) {
-        evacuateLeaders(_ -> true, 1);
+      if (health.isSlow() || tickNumber % DRAIN_INTERVAL_TICKS == 0) {
+        evacuateLeaders((_, _) -> true, 1);
       }
+    } else if (health.isSlow()) {
+      evacuateLeaders(this::servesBetter, Integer.MAX_VALUE);
     } else if (isBalanceDue) {
       balanceLeaders();
     }
@@ -138,7 +136,7 @@ public final class LeaderBalancer implements LoopComponent {
   private void sendReport(ReplicaDriver replica) {
     replica.updateDiskShortage();
     RaftReplica raft = replica.getRaft();
-    boolean isDiskBlocked = health.getDiskWaitNanos() >= MIN_BLOCKED_DISK_NANOS;
+    boolean isDiskBlocked = health.getDiskWaitNanos() >= HealthMonitor.MIN_BLOCKED_NANOS;
     raft.reportDiskBlocked(context.getNodeId(), isDiskBlocked);
     // A replica that has received the log but is still applying it could not serve as leader.
     boolean caughtUp =
@@ -160,7 +158,7 @@ public final class LeaderBalancer implements LoopComponent {
             .setUnverifiedCopy(replica.getComparison().copyVerification.isPending())
             .setSlow(health.isSlow())
             .setInBackoff(health.isInBackoff())
-            .setUtilizationPercent((int) Math.round(100 * health.getUtilization()))
+            .setLoadPercent((int) Math.round(100 * health.getLoad()))
             .build();
     for (int nodeId : replica.getMemberIds()) {
       if (nodeId != context.getNodeId()) {
@@ -169,62 +167,66 @@ public final class LeaderBalancer implements LoopComponent {
     }
   }
 
-  private void updateCallShares() {
-    callSharesByGroup.clear();
-    double totalCount = 0;
-    for (ReplicaDriver replica : replicas) {
-      double count = callCountPoller.applyAsInt(replica.getGroup());
-      callSharesByGroup.put(replica.getGroup(), count);
-      totalCount += count;
-    }
-    double divisor = Math.max(1, totalCount);
-    callSharesByGroup.replaceAll((_, count) -> count / divisor);
-  }
-
-  private PlacementRule createRule(ReplicaDriver replica) {
-    return new PlacementRule(
-        health.getUtilization(), callSharesByGroup.getOrDefault(replica.getGroup(), 0.0));
-  }
-
   /** Returns the replicas that lead, cheapest first. */
   private List<ReplicaDriver> listLeaders() {
     return replicas.stream()
         .filter(replica -> replica.getRaft().isLeader())
-        .sorted(Comparator.comparingDouble(replica -> createRule(replica).getCost()))
+        .sorted(Comparator.comparingDouble(estimator::getCost))
         .toList();
   }
 
-  /** Starts at most one transfer. */
+  /** Relieves this loop once an imbalance has lasted, or else returns at most one leader. */
   private void balanceLeaders() {
-    List<ReplicaDriver> leaders = listLeaders().stream().filter(this::isMovable).toList();
-    if (offloadLeader(leaders)) {
+    List<ReplicaDriver> leaders = listLeaders();
+    // A transfer of the oracle would delay every commit.
+    int metadataGroup = context.getShardMap().getMetadataGroup();
+    List<ReplicaDriver> shards =
+        leaders.stream().filter(replica -> replica.getGroup() != metadataGroup).toList();
+    // The most expensive shard stays and gets room. It could overload any other loop too.
+    List<ReplicaDriver> candidates =
+        shards.stream().limit(Math.max(0, shards.size() - 1)).filter(this::isMovable).toList();
+    if (candidates.stream().anyMatch(replica -> findRelievingNode(replica).isPresent())) {
+      if (++imbalanceCount >= MIN_IMBALANCE_COUNT) {
+        imbalanceCount = 0;
+        for (ReplicaDriver replica : candidates) {
+          findRelievingNode(replica).ifPresent(nodeId -> transferWithBackoff(replica, nodeId));
+        }
+      }
       return;
     }
     imbalanceCount = 0;
     for (ReplicaDriver replica : leaders) {
       int preferredId = Sharding.getTargetNodes(context.getMap(), replica.getGroup()).getFirst();
-      if (isStable(replica, preferredId)
-          && createRule(replica).permitsReturn(getUtilization(replica, preferredId))
+      if (isMovable(replica)
+          && isStable(replica, preferredId)
+          && estimator.createRule(replica).permitsReturn(estimator.getPeerLoad(replica, preferredId))
           && transferWithBackoff(replica, preferredId)) {
         return;
       }
     }
   }
 
-  /** Returns whether a move would relieve this loop. Starts it if that has held for long enough. */
-  private boolean offloadLeader(List<ReplicaDriver> leaders) {
-    for (ReplicaDriver replica : leaders) {
-      for (int nodeId : listSuccessors(replica, Map.of())) {
-        if (isStable(replica, nodeId)
-            && createRule(replica).relievesLoop(getUtilization(replica, nodeId))) {
-          if (++imbalanceCount >= MIN_IMBALANCE_COUNT && transferWithBackoff(replica, nodeId)) {
-            imbalanceCount = 0;
-          }
-          return true;
-        }
-      }
+  /** An overloaded loop is worse than one that was slow earlier, so it ignores a backoff. */
+  private Optional<Integer> findRelievingNode(ReplicaDriver replica) {
+    PlacementRule rule = estimator.createRule(replica);
+    return listSuccessors(replica).stream()
+        .filter(nodeId -> rule.isOverloaded() || isStable(replica, nodeId))
+        .filter(nodeId -> rule.relievesLoop(estimator.getPeerLoad(replica, nodeId)))
+        .findFirst();
+  }
+
+  /** Returns whether nodeId would serve the group of replica better than this slow loop does. */
+  private boolean servesBetter(ReplicaDriver replica, int nodeId) {
+    if (!health.isFarFaster(nodeId)) {
+      return false;
     }
-    return false;
+    List<Integer> voterIds = replica.getVoterIds();
+    long healthyCount = voterIds.stream().filter(id -> getAcceptingNanos(replica, id) >= 0).count();
+    return health.isBlocked()
+        || estimator
+            .createRule(replica)
+            .permitsEvacuation(
+                estimator.getPeerLoad(replica, nodeId), healthyCount <= voterIds.size() / 2);
   }
 
   private boolean isMovable(ReplicaDriver replica) {
@@ -266,18 +268,17 @@ public final class LeaderBalancer implements LoopComponent {
     return true;
   }
 
-  /** Starts up to maxCount transfers of the leaders in filter, the most expensive first. */
-  private void evacuateLeaders(Predicate<ReplicaDriver> filter, int maxCount) {
-    Map<Integer, Double> addedCostsByNodeId = new HashMap<>();
+  /**
+   * Starts up to maxCount transfers, the most expensive leader first. filter gets a leader and the
+   * ID of a successor.
+   */
+  private void evacuateLeaders(BiPredicate<ReplicaDriver, Integer> filter, int maxCount) {
     int count = 0;
     for (ReplicaDriver replica : listLeaders().reversed()) {
-      if (count == maxCount || !filter.test(replica)) {
-        continue;
-      }
-      for (int nodeId : listSuccessors(replica, addedCostsByNodeId)) {
-        if (transferLeadership(replica, nodeId, LoopEvent.LEADER_EVACUATED)) {
-          double cost = Math.max(MIN_EVACUATION_COST, createRule(replica).getCost());
-          addedCostsByNodeId.merge(nodeId, cost, Double::sum);
+      for (int nodeId : listSuccessors(replica)) {
+        if (count < maxCount
+            && filter.test(replica, nodeId)
+            && transferLeadership(replica, nodeId, LoopEvent.LEADER_EVACUATED)) {
           count++;
           break;
         }
@@ -286,21 +287,15 @@ public final class LeaderBalancer implements LoopComponent {
   }
 
   /** Returns the voters that accept leadership: the least busy first, those in backoff last. */
-  private List<Integer> listSuccessors(
-      ReplicaDriver replica, Map<Integer, Double> addedCostsByNodeId) {
+  private List<Integer> listSuccessors(ReplicaDriver replica) {
     List<Integer> nodeIds = new ArrayList<>(replica.getVoterIds());
     nodeIds.removeIf(nodeId -> getAcceptingNanos(replica, nodeId) < 0);
-    // The sort is stable, so this breaks its ties.
-    Collections.shuffle(nodeIds, context.getRandom());
+    // The sort is stable, so this breaks its ties by group.
+    Collections.rotate(nodeIds, replica.getGroup());
     nodeIds.sort(
         Comparator.comparing((Integer id) -> replica.getPeerReports().getReport(id).getInBackoff())
-            .thenComparingDouble(
-                id -> getUtilization(replica, id) + addedCostsByNodeId.getOrDefault(id, 0.0)));
+            .thenComparingDouble(id -> estimator.getPeerLoad(replica, id)));
     return nodeIds;
-  }
-
-  private static double getUtilization(ReplicaDriver replica, int nodeId) {
-    return replica.getPeerReports().getReport(nodeId).getUtilizationPercent() / 100.0;
   }
 
   private long getAcceptingNanos(ReplicaDriver replica, int nodeId) {
@@ -313,6 +308,7 @@ public final class LeaderBalancer implements LoopComponent {
       return false;
     }
     replica.markRaftChanged();
+    estimator.recordTransfer(replica, nodeId);
     context.countEvent(event);
     return true;
   }

@@ -230,7 +230,9 @@ public final class SimulatedNode {
   void setRequestCost(Duration cost) {
     runOnProcess(
         current ->
-            current.getLoops().forEach(loop -> current.getCpu(loop).setRequestNanos(cost.toNanos())));
+            current
+                .getLoops()
+                .forEach(loop -> current.getCpu(loop).setRequestNanos(cost.toNanos())));
   }
 
   /** Returns the packets from and to clients since {@link #setPacketCost}. */

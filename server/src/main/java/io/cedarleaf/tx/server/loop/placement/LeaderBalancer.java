@@ -33,8 +33,8 @@ public final class LeaderBalancer implements LoopComponent {
   private static final int DRAIN_INTERVAL_TICKS = 10;
 
   /**
-   * The load of both loops must reflect one move before the next. Not in ticks, because a
-   * saturated loop skips most of those.
+   * The load of both loops must reflect one move before the next. Not in ticks, because a saturated
+   * loop skips most of those.
    */
   private static final long BALANCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -199,7 +199,9 @@ public final class LeaderBalancer implements LoopComponent {
       int preferredId = Sharding.getTargetNodes(context.getMap(), replica.getGroup()).getFirst();
       if (isMovable(replica)
           && isStable(replica, preferredId)
-          && estimator.createRule(replica).permitsReturn(estimator.getPeerLoad(replica, preferredId))
+          && estimator
+              .createRule(replica)
+              .permitsReturn(estimator.getPeerLoad(replica, preferredId))
           && transferWithBackoff(replica, preferredId)) {
         return;
       }

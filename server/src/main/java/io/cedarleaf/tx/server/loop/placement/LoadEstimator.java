@@ -60,7 +60,9 @@ final class LoadEstimator {
 
   /** Returns the load that moves with the leadership of replica. */
   double getCost(ReplicaDriver replica) {
-    return health.getOwnLoad() * leaderShare * callSharesByGroup.getOrDefault(replica.getGroup(), 0.0);
+    return health.getOwnLoad()
+        * leaderShare
+        * callSharesByGroup.getOrDefault(replica.getGroup(), 0.0);
   }
 
   /** Returns the load of the loop on nodeId that holds the group of replica. */
@@ -72,5 +74,4 @@ final class LoadEstimator {
   void recordTransfer(ReplicaDriver replica, int nodeId) {
     sentCostsByNodeId.merge(nodeId, Math.max(MIN_TRANSFER_COST, getCost(replica)), Double::sum);
   }
-
 }

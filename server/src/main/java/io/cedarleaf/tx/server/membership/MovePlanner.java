@@ -285,7 +285,7 @@ final class MovePlanner {
             .iterator();
     for (Integer fullId : fullIds) {
       if (!replacedIds.hasNext()) {
-        targetIds.remove(fullId);
+        targetIds.remove(/* element */ fullId);
         continue;
       }
       int replacedId = replacedIds.next();

@@ -34,7 +34,8 @@ carries its send time as its request ID, so its round trip needs no state.
 
 **A wrong guess.** With those two rules H80's test still committed 62 of 100, exactly as before. A log of the sends showed all nodes serving, and up to
 9 sends for each call. A replica that served a resend became the presumed leader, a change of leader resent the stalled calls without a budget, and
-those resends changed the leader again. Now only a leader that a node has named moves calls.
+those resends changed the leader again. Now only a leader that a node has named moves calls. That test then passes
+even with a fixed probe timeout, so the longer timeout is checked only by the event sequences; its gain on a real slow link was not measured.
 
 ## Large transfers
 

@@ -8,4 +8,4 @@
 - **Tests.** `GrpcTransportTest#dropsTheQueuedRequestsOfCompletedCalls` and `#splitsTinyRequestsWithinRequestCountLimit`, with the patches `client-completed-requests` and `client-batch-count`, and `DispatcherTest#reportsAnExpiredCallButNoProbeAsCompletedToTheTransport`.
 - **Cost.** A backlog needs more gRPC messages. The effect on peak throughput was not measured. Bytes in the socket's buffer cannot be dropped: after a burst of 30 MB at 4 Mbit/s, recovery took 55 s.
 - **What remained.** At 500 kbit/s, a tester of the fix, a model, saw 6 of 6 clients commit nothing up to 200 s after an outage of 4 or 10 s, with commits of 3 KB at 48 or 70% of the uplink. By the tester's reading of the code, a batch of 32 KiB takes over 0.5 s there, so probes still time out, and resends from an unavailable node have no budget. No fix was tried.
-- **Closed** with the [health reports](../client-health.md). The guess above was only half of the cause. In `SlowUplinkTest`, each replica that served a resend became the presumed leader, which resent all other calls, up to 9 times each. Only a leader that a node names now moves calls, and a probe's timeout follows the last round trip. The test commits over 90 of 100 again.
+- **Closed** with the [health reports](../client-health.md). In `SlowUplinkTest`, each replica that served a resend became the presumed leader, which resent all other calls, up to 9 times each. Only a leader that a node names now moves calls, and a probe's timeout follows the last round trip. The test commits over 90 of 100 again.

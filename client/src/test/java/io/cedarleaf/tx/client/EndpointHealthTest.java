@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.cedarleaf.tx.client.EndpointHealth.Action;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,9 @@ class EndpointHealthTest {
 
   @ParameterizedTest(name = "sequence {index}")
   @MethodSource("readSequences")
+  @DetectsMutation(
+      name = "client-probe-round-trip",
+      rule = "A probe's timeout grows with the round trip of the last one.")
   void followsSequence(String sequence) {
     for (String line : sequence.lines().filter(each -> !each.startsWith("#")).toList()) {
       String event = line.substring(0, line.indexOf(" -> "));

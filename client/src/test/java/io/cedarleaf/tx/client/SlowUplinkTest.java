@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,9 +29,6 @@ class SlowUplinkTest {
   private int transactionCount;
 
   @Test
-  @DetectsMutation(
-      name = "client-probe-round-trip",
-      rule = "A probe's timeout grows with the round trip of the last one.")
   void recoversFromAStall() {
     cluster.handler = request -> FakeCluster.COMMITTED;
     assertThat(runLoad(/* seconds= */ 10)).isGreaterThan(90);

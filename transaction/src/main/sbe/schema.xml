@@ -38,6 +38,8 @@
   <!--
     Log entries, which are part of the storage format. An entry is its format version in one byte,
     and then commands. Each command is a CommandHeader and the matching message.
+    From format 3 on, ValidateCommand, ResolveCommand and CommitCommand have the same fields in the
+    same order, but their integers, counts and lengths are written as CommandField.java describes.
   -->
   <types>
     <enum name="CommandType" encodingType="uint8">

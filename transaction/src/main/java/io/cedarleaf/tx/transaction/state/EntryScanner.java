@@ -1,14 +1,8 @@
 package io.cedarleaf.tx.transaction.state;
 
-import com.google.common.base.VerifyException;
-import io.cedarleaf.tx.transaction.sbe.CommandHeaderDecoder;
-import io.cedarleaf.tx.transaction.sbe.CommandType;
 import io.cedarleaf.tx.transaction.sbe.CommitCommandDecoder;
-import io.cedarleaf.tx.transaction.sbe.FoldCommandDecoder;
-import io.cedarleaf.tx.transaction.sbe.ProtobufCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ResolveCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
-import io.cedarleaf.tx.transaction.sbe.WatermarkCommandDecoder;
 import org.agrona.DirectBuffer;
 
 /** Passes the commands of a log entry of any format to a visitor. Applies nothing. */
@@ -31,55 +25,15 @@ final class EntryScanner {
         data.getByte(0) == Format1Migration.FIRST_ENTRY_BYTE
             ? new Format1Migration().convertEntry(data, 0, data.capacity())
             : data;
-    var header = new CommandHeaderDecoder();
-    for (int offset = 1; offset < entry.capacity(); ) {
-      CommandType type =
-          header.wrap(entry, offset, CommandHeaderDecoder.BLOCK_LENGTH, 0).commandType();
-      offset = scanCommand(type, entry, header.limit(), visitor);
+    for (var reader = new CommandReader().wrap(entry, 0, entry.capacity()); reader.hasCommand(); ) {
+      switch (reader.readCommand()) {
+        case VALIDATE -> visitor.visitIntent(reader.validation, reader.effects);
+        case RESOLVE -> visitor.visitResolution(reader.resolution);
+        case COMMIT -> visitor.visitCommit(reader.commit, reader.effects);
+        case PROTOBUF ->
+            visitor.visitProtobufCommand(entry, reader.getDataOffset(), reader.getDataLength());
+        case FOLD, WATERMARK, NULL_VAL -> {}
+      }
     }
-  }
-
-  /** Returns the end of the command at offset. */
-  private static int scanCommand(
-      CommandType type, DirectBuffer entry, int offset, Visitor visitor) {
-    return switch (type) {
-      case VALIDATE -> {
-        var intent =
-            new ValidateCommandDecoder()
-                .wrap(entry, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0);
-        int length = intent.skipEffects();
-        visitor.visitIntent(intent, new EffectList().wrap(entry, intent.limit() - length, length));
-        yield intent.limit();
-      }
-      case RESOLVE -> {
-        visitor.visitResolution(
-            new ResolveCommandDecoder().wrap(entry, offset, ResolveCommandDecoder.BLOCK_LENGTH, 0));
-        yield offset + ResolveCommandDecoder.BLOCK_LENGTH;
-      }
-      case COMMIT -> {
-        var commit =
-            new CommitCommandDecoder().wrap(entry, offset, CommitCommandDecoder.BLOCK_LENGTH, 0);
-        commit.participants().forEach(_ -> {});
-        int length = commit.skipEffects();
-        visitor.visitCommit(commit, new EffectList().wrap(entry, commit.limit() - length, length));
-        yield commit.limit();
-      }
-      case PROTOBUF -> {
-        var command =
-            new ProtobufCommandDecoder()
-                .wrap(entry, offset, ProtobufCommandDecoder.BLOCK_LENGTH, 0);
-        int length = command.skipCommand();
-        visitor.visitProtobufCommand(entry, command.limit() - length, length);
-        yield command.limit();
-      }
-      case FOLD -> {
-        var fold = new FoldCommandDecoder().wrap(entry, offset, FoldCommandDecoder.BLOCK_LENGTH, 0);
-        fold.skipKey();
-        yield fold.limit();
-      }
-      case WATERMARK -> offset + WatermarkCommandDecoder.BLOCK_LENGTH;
-      case NULL_VAL ->
-          throw new VerifyException("the command at offset=" + offset + " has no type");
-    };
   }
 }

@@ -1,18 +1,28 @@
 package io.cedarleaf.tx.transaction.state;
 
+import static io.cedarleaf.tx.transaction.state.CommandField.EFFECTS_LENGTH;
+import static io.cedarleaf.tx.transaction.state.CommandField.ID_HIGH;
+import static io.cedarleaf.tx.transaction.state.CommandField.LOG_INDEX;
+import static io.cedarleaf.tx.transaction.state.CommandField.PARTICIPANT_COUNT;
+import static io.cedarleaf.tx.transaction.state.CommandField.RANDOM;
+import static io.cedarleaf.tx.transaction.state.CommandField.SEQUENCE;
+import static io.cedarleaf.tx.transaction.state.CommandField.SHARD;
+import static io.cedarleaf.tx.transaction.state.CommandField.TERM;
+import static io.cedarleaf.tx.transaction.state.CommandField.TIMESTAMP;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.protobuf.CodedOutputStream;
+import io.cedarleaf.tx.raft.memory.Varints;
+import io.cedarleaf.tx.transaction.sbe.ResolveFlagsEncoder;
+import java.util.Arrays;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.sbe.CommandHeaderEncoder;
 import io.cedarleaf.tx.transaction.sbe.CommandType;
-import io.cedarleaf.tx.transaction.sbe.CommitCommandEncoder;
 import io.cedarleaf.tx.transaction.sbe.FoldCommandEncoder;
 import io.cedarleaf.tx.transaction.sbe.ProtobufCommandEncoder;
-import io.cedarleaf.tx.transaction.sbe.ResolveCommandEncoder;
-import io.cedarleaf.tx.transaction.sbe.ValidateCommandEncoder;
 import io.cedarleaf.tx.transaction.sbe.WatermarkCommandEncoder;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
@@ -23,15 +33,13 @@ public final class EntryWriter extends AppendBuffer {
   /** The first byte of an entry. */
   static final byte FORMAT_VERSION = 3;
 
-  /** Later versions only add to this one, so its entries need no conversion. */
+  /** It has no varints, and is read without a conversion. */
   static final byte MIN_FORMAT_VERSION = 2;
 
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 
   private final CommandHeaderEncoder header = new CommandHeaderEncoder();
-  private final ValidateCommandEncoder validation = new ValidateCommandEncoder();
-  private final ResolveCommandEncoder resolution = new ResolveCommandEncoder();
-  private final CommitCommandEncoder commit = new CommitCommandEncoder();
+  private final ResolveFlagsEncoder resolveFlags = new ResolveFlagsEncoder();
   private final WatermarkCommandEncoder watermark = new WatermarkCommandEncoder();
   private final FoldCommandEncoder fold = new FoldCommandEncoder();
   private final ProtobufCommandEncoder protobuf = new ProtobufCommandEncoder();
@@ -40,6 +48,7 @@ public final class EntryWriter extends AppendBuffer {
   /** Of the first checksummedLength bytes, as each command wrote them. */
   private final CRC32C checksum = new CRC32C();
 
+  private final long[] previousValues = new long[CommandField.COUNT];
   private int checksummedLength;
 
   EntryWriter() {
@@ -54,17 +63,12 @@ public final class EntryWriter extends AppendBuffer {
       long priority,
       long minCommitTimestamp,
       EffectList effects) {
-    finishCommand(
-        validation
-            .wrap(buffer, beginCommand(CommandType.VALIDATE))
-            .idHigh(idHigh)
-            .idLow(idLow)
-            .attemptTerm(attemptTerm)
-            .attemptSequence(attemptSequence)
-            .priority(priority)
-            .minCommitTimestamp(minCommitTimestamp)
-            .putEffects(effects.getBuffer(), effects.getOffset(), effects.getLength())
-            .limit());
+    beginTransactionCommand(CommandType.VALIDATE, idHigh, idLow);
+    writeField(TERM, attemptTerm);
+    writeField(SEQUENCE, attemptSequence);
+    writeField(TIMESTAMP, priority);
+    writeField(TIMESTAMP, minCommitTimestamp);
+    finishEffects(effects);
   }
 
   /** A commitTimestamp of 0 drops the intent. isFinal drops the staged intents too. */
@@ -76,16 +80,13 @@ public final class EntryWriter extends AppendBuffer {
       long logIndex,
       long commitTimestamp,
       boolean isFinal) {
-    resolution
-        .wrap(buffer, beginCommand(CommandType.RESOLVE))
-        .idHigh(idHigh)
-        .idLow(idLow)
-        .attemptTerm(attemptTerm)
-        .attemptSequence(attemptSequence)
-        .logIndex(logIndex)
-        .commitTimestamp(commitTimestamp);
-    resolution.flags().clear().isFinal(isFinal);
-    finishCommand(resolution.limit());
+    beginTransactionCommand(CommandType.RESOLVE, idHigh, idLow);
+    writeField(TERM, attemptTerm);
+    writeField(SEQUENCE, attemptSequence);
+    writeField(LOG_INDEX, logIndex);
+    writeField(TIMESTAMP, commitTimestamp);
+    resolveFlags.wrap(buffer, length).clear().isFinal(isFinal);
+    finishCommand(length + ResolveFlagsEncoder.ENCODED_LENGTH);
   }
 
   /** effects are those on the home shard. */
@@ -96,21 +97,17 @@ public final class EntryWriter extends AppendBuffer {
       long commitTimestamp,
       ParticipantList participants,
       EffectList effects) {
-    CommitCommandEncoder.ParticipantsEncoder group =
-        commit
-            .wrap(buffer, beginCommand(CommandType.COMMIT))
-            .idHigh(idHigh)
-            .idLow(idLow)
-            .fingerprint(fingerprint)
-            .commitTimestamp(commitTimestamp)
-            .attemptTerm(participants.attemptTerm)
-            .attemptSequence(participants.attemptSequence)
-            .participantsCount(participants.getCount());
+    beginTransactionCommand(CommandType.COMMIT, idHigh, idLow);
+    writeField(RANDOM, fingerprint);
+    writeField(TIMESTAMP, commitTimestamp);
+    writeField(TERM, participants.attemptTerm);
+    writeField(SEQUENCE, participants.attemptSequence);
+    writeField(PARTICIPANT_COUNT, participants.getCount());
     for (int index = 0; index < participants.getCount(); index++) {
-      group.next().logIndex(participants.getLogIndex(index)).shard(participants.getShard(index));
+      writeField(LOG_INDEX, participants.getLogIndex(index));
+      writeField(SHARD, participants.getShard(index));
     }
-    finishCommand(
-        commit.putEffects(effects.getBuffer(), effects.getOffset(), effects.getLength()).limit());
+    finishEffects(effects);
   }
 
   /** shard has resolved every intent of this home whose log index is at most logIndex. */
@@ -141,6 +138,29 @@ public final class EntryWriter extends AppendBuffer {
     return header.wrap(buffer, length).commandType(type).limit();
   }
 
+  private void beginTransactionCommand(CommandType type, long idHigh, long idLow) {
+    length = beginCommand(type);
+    writeField(ID_HIGH, idHigh);
+    writeField(RANDOM, idLow);
+  }
+
+  private void writeField(CommandField field, long value) {
+    if (field == RANDOM) {
+      buffer.putLong(length, value, LITTLE_ENDIAN);
+      length += Long.BYTES;
+    } else {
+      long difference = value - previousValues[field.ordinal()];
+      previousValues[field.ordinal()] = value;
+      length = Varints.writeVarint(buffer, length, CodedOutputStream.encodeZigZag64(difference));
+    }
+  }
+
+  private void finishEffects(EffectList effects) {
+    writeField(EFFECTS_LENGTH, effects.getLength());
+    buffer.putBytes(length, effects.getBuffer(), effects.getOffset(), effects.getLength());
+    finishCommand(length + effects.getLength());
+  }
+
   private void finishCommand(int endOffset) {
     checksum.update(buffer.byteArray(), checksummedLength, endOffset - checksummedLength);
     checksummedLength = endOffset;
@@ -150,6 +170,7 @@ public final class EntryWriter extends AppendBuffer {
   @Override
   public void clear() {
     super.clear();
+    Arrays.fill(previousValues, 0);
     checksum.reset();
     checksummedLength = 0;
   }

@@ -131,17 +131,19 @@ public final class IntentTable {
     view.clear();
   }
 
-  /** Reads command to its end. logPosition is that of its first byte, or 0. */
-  void addIntent(long logIndex, ValidateCommandDecoder command, long logPosition) {
-    int rowLength = EFFECTS_OFFSET + command.skipEffects();
-    UnsafeBuffer row = pool.acquireBuffer(rowLength + BufferChecksums.CHECKSUM_BYTES);
-    row.putLong(
-        LOG_POSITION_OFFSET,
-        EffectList.advancePosition(logPosition, EFFECTS_OFFSET - COMMAND_OFFSET));
+  /** command need not hold the bytes of effects. effectsPosition is their log position, or 0. */
+  void addIntent(
+      long logIndex, ValidateCommandDecoder command, EffectList effects, long effectsPosition) {
+    int effectsLength = effects.getLength();
+    UnsafeBuffer row =
+        pool.acquireBuffer(EFFECTS_OFFSET + effectsLength + BufferChecksums.CHECKSUM_BYTES);
+    row.putLong(LOG_POSITION_OFFSET, effectsPosition);
     row.putLong(ROW_OFFSET, logIndex, LITTLE_ENDIAN);
-    command
-        .buffer()
-        .getBytes(command.offset(), row.byteArray(), COMMAND_OFFSET, rowLength - COMMAND_OFFSET);
+    row.putBytes(
+        COMMAND_OFFSET, command.buffer(), command.offset(), EFFECTS_OFFSET - COMMAND_OFFSET);
+    effects
+        .getBuffer()
+        .getBytes(effects.getOffset(), row.byteArray(), EFFECTS_OFFSET, effectsLength);
     BufferChecksums.writeChecksum(row);
     UnsafeBuffer replaced = rows.get(command.idHigh(), command.idLow());
     if (replaced != null) {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
@@ -22,8 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Faults of the log's last bytes, which hold an acknowledged commit. */
 class LogTailTest extends ScriptedTest {
   private static final String VALUE = "acknowledged value";
+  private static final String FRAME_MAGIC = new String(Ints.toByteArray(0xF7A3E001), ISO_8859_1);
 
-  /** The bytes of a segment from the start of VALUE to its end. */
+  /** The last bytes of a segment, which include VALUE. */
   private record Tail(MemoryDirectory directory, String name, int offset, int length) {
     ByteBuffer replaceBytes(ByteBuffer replacement) throws IOException {
       var original = ByteBuffer.allocate(length);
@@ -64,17 +66,18 @@ class LogTailTest extends ScriptedTest {
     assertValueIsServed();
   }
 
-  @Test
+  @ParameterizedTest(name = "includesFrameHeader={0}")
+  @ValueSource(booleans = {false, true})
   @DetectsMutation(
       name = "repair-log-end-file",
       rule = "A log that stops before the end of its acknowledged frames has a gap.")
-  void twoZeroedTailsOfThreeBlockTheGroup() throws IOException {
+  void twoZeroedTailsOfThreeBlockTheGroup(boolean includesFrameHeader) throws IOException {
     startCluster(3, 1);
     cluster.getNode(2).kill();
     commitValueAndCutPower();
     NodeDisk intactDisk = cluster.getNode(0).copyDisk();
     for (int nodeId = 0; nodeId < 2; nodeId++) {
-      Tail tail = findTail(nodeId);
+      Tail tail = findTail(nodeId, includesFrameHeader ? FRAME_MAGIC : VALUE);
       tail.replaceBytes(ByteBuffer.allocate(tail.length()));
     }
 
@@ -173,12 +176,18 @@ class LogTailTest extends ScriptedTest {
   }
 
   private Tail findTail(int nodeId) throws IOException {
+    return findTail(nodeId, VALUE);
+  }
+
+  /** Returns the tail from the last occurrence of prefix that does not follow VALUE. */
+  private Tail findTail(int nodeId, String prefix) throws IOException {
     for (MemoryDirectory directory : cluster.getNode(nodeId).getDisk().logs()) {
       for (String name : directory.listFiles()) {
         LogFile file = directory.openFile(name);
         byte[] content = new byte[(int) file.getSize()];
         file.read(0, ByteBuffer.wrap(content));
-        int offset = new String(content, ISO_8859_1).indexOf(VALUE);
+        var text = new String(content, ISO_8859_1);
+        int offset = text.lastIndexOf(prefix, text.indexOf(VALUE));
         if (offset >= 0) {
           return new Tail(directory, name, offset, content.length - offset);
         }

@@ -18,6 +18,9 @@ final class RocksBatchWriter {
   /** Leaves room for the rest of the prefix with which a batch ends. */
   private static final int ENCODER_BYTES = 96 << 10;
 
+  /** Rows compress to about 60%, so filling the memtables takes half as long as their flush. */
+  private static final int PAUSE_DIVISOR = 3;
+
   private final RocksDB database;
   private final List<ColumnFamilyHandle> columnFamilies;
   private final WriteOptions options;
@@ -66,7 +69,7 @@ final class RocksBatchWriter {
       }
       if (hasWrite) {
         // Yields the core to the loops about every half millisecond.
-        LockSupport.parkNanos(ioBudget.getDatabaseNanos(batchBytes) / 2);
+        LockSupport.parkNanos(ioBudget.getDatabaseNanos(batchBytes) / PAUSE_DIVISOR);
       }
     }
   }

@@ -104,7 +104,8 @@ final class RocksOptionsFactory {
             .setCompactionThreadLimiter(resources.compactionLimiter)
             .setTableFormatConfig(tableConfig)
             .setWriteBufferSize(MEMTABLE_BYTES)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
+            // With one codec, RocksDB would move files to the last level with their deletions.
+            .setCompressionType(CompressionType.SNAPPY_COMPRESSION)
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
             // 12 files cost seeks little, and compactions a third of what 4 do. Metadata rows,
             // which include staged values, die young and should not wait for so many.

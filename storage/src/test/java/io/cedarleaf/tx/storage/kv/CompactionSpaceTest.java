@@ -228,7 +228,9 @@ class CompactionSpaceTest {
   void countsLevel0OfTheMetadataTable(@TempDir Path path) throws Exception {
     try (var resources = new RocksResources(64 << 20);
         var store = RocksStore.open(path, resources)) {
-      ByteString value = ByteString.copyFrom(new byte[100_000]);
+      byte[] bytes = new byte[100_000];
+      new Random(1).nextBytes(bytes);
+      ByteString value = ByteString.copyFrom(bytes);
       store.write(new WriteBatch().addPut(Table.METADATA, new byte[Table.PREFIX_BYTES], value));
       store.flush();
 

@@ -124,6 +124,7 @@ public final class SaveBenchmark {
   private final long[] counterTotals = new long[COUNTER_COUNT];
   private final LongStream.Builder loadNanos = LongStream.builder();
   private final CountDownLatch finished = new CountDownLatch(1);
+  private final RocksResources resources = new RocksResources(MEMORY_BYTES);
   private final Profile profile;
   private final int totalSaveCount;
   private final long[] noteVersions;
@@ -145,7 +146,6 @@ public final class SaveBenchmark {
     random.nextBytes(randomBytes);
     var loop = Executors.newScheduledThreadPool(1, Thread.ofPlatform().name("loop").factory());
     environment = new Environment(loop, createPool("store"));
-    var resources = new RocksResources(MEMORY_BYTES);
     loopStore = new LoopStore(RocksStore.open(directory.resolve("store"), resources), environment);
     log =
         WriteAheadLog.open(
@@ -380,6 +380,7 @@ public final class SaveBenchmark {
 
   private void addEventCounts(Map<String, Long> counts) {
     loopStore.addEventCounts(counts);
+    counts.put("byte_flushed_or_compacted", resources.rateLimiter.getTotalBytesThrough());
     try {
       String line = Files.readAllLines(Path.of("/proc/self/io")).get(WRITE_BYTES_LINE_INDEX);
       counts.put("byte_written", Long.parseLong(line.substring("write_bytes: ".length())));

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -40,6 +42,9 @@ final class Call {
 
   private final long transferNanos;
   long sequenceNumber;
+
+  /** The call's index in {@link CallTimers}. */
+  int timerIndex;
 
   /** The request_id of the latest send. */
   long requestId;
@@ -127,10 +132,33 @@ final class Call {
             connection == null ? 0 : connection.progressNanos);
   }
 
+  /** Returns the wait after which a node that serves other calls is presumed to have lost this. */
+  long getLossTimeoutNanos() {
+    return Math.max(timeoutNanos / 3, EndpointHealth.MIN_PROBE_TIMEOUT_NANOS);
+  }
+
+  /** Replaces the latest send with one on target. */
+  void startSend(Connection target, long nowNanos) {
+    abandonSend();
+    target.recordSend(nowNanos);
+    connection = target;
+    inFlight = true;
+    sentNanos = nowNanos;
+    requestId = (sequenceNumber << SEND_COUNT_BITS) | (sendCount++ & ((1 << SEND_COUNT_BITS) - 1));
+  }
+
   /** Stops waiting for the latest send, which may still take effect. */
   void abandonSend() {
     inDoubt |= inFlight;
-    inFlight = false;
+    endSend();
+  }
+
+  /** Stops waiting for the latest send, whose effect is known. */
+  void endSend() {
+    if (inFlight) {
+      requireNonNull(connection).inFlightCount--;
+      inFlight = false;
+    }
   }
 
   /**

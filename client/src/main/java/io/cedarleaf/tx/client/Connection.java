@@ -24,6 +24,12 @@ final class Connection {
   /** Whether a call has been sent since the connection last broke. */
   boolean hasCalls;
 
+  /** The calls whose latest send is on this connection, and unanswered. */
+  int inFlightCount;
+
+  /** When inFlightCount last rose from 0. */
+  long busyStartNanos;
+
   Connection(Node node, Kind kind) {
     this.node = node;
     this.kind = kind;
@@ -40,6 +46,19 @@ final class Connection {
 
   boolean isServing() {
     return health.getState() == EndpointHealth.State.SERVING;
+  }
+
+  /** Returns whether the calls here may move. A transfer can delay the main connection's probes. */
+  boolean isSuspected() {
+    return !node.isServing() && !isServing();
+  }
+
+  void recordSend(long nowNanos) {
+    hasCalls = true;
+    health.recordSend(nowNanos);
+    if (inFlightCount++ == 0) {
+      busyStartNanos = nowNanos;
+    }
   }
 
   void recordProgress(long nowNanos) {

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.wire.RequestValidator;
 import io.cedarleaf.tx.api.wire.RequestView;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Sends calls and resends them until they have an answer or reach their deadline.
  *
  * <p>A call moves when the {@link EndpointHealth} of its node says so, or its {@link Route} has a
- * newer leader. One periodic tick, which stops when idle, serves all timeouts. Everything but
+ * newer leader. One periodic tick, which stops when idle, serves all timeouts. It checks only the calls that are due, unless a connection is suspected. Everything but
  * submit and close runs on the scheduler.
  */
 final class Dispatcher {
@@ -56,6 +57,7 @@ final class Dispatcher {
   private final Queue<Call> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final CallTimers timers = new CallTimers();
   private final Outbox outbox;
   private final FailureDetector detector;
   private final Set<Connection> brokenConnections = new HashSet<>();
@@ -202,7 +204,7 @@ final class Dispatcher {
       }
     }
     if (wasSearching || !binding.isBound()) {
-      checkCalls();
+      checkCalls(calls.values());
     }
     outbox.flush();
   }
@@ -230,7 +232,7 @@ final class Dispatcher {
       }
     }
     brokenConnections.clear();
-    checkCalls();
+    checkCalls(calls.values());
     outbox.flush();
   }
 
@@ -312,6 +314,7 @@ final class Dispatcher {
     }
     call.sequenceNumber = ++lastSequenceNumber;
     calls.put(call.sequenceNumber, call);
+    timers.addCall(call);
     sendCall(call, node);
   }
 
@@ -327,28 +330,22 @@ final class Dispatcher {
     tickScheduled = false;
     nowNanos = readClock();
     // After a pause of this process, responses may be waiting unread: silence then proves nothing.
-    boolean tickOnTime = nowNanos - lastTickNanos < EndpointHealth.PROBE_INTERVAL_NANOS;
-    for (Call call : calls.values()) {
-      if (tickOnTime && call.inFlight && call.connection != null) {
-        detector.checkConnection(call.connection, call.sentNanos, nowNanos);
-        if (!call.connection.isMain()) {
-          detector.checkConnection(call.connection.node.main, call.sentNanos, nowNanos);
-        }
-      }
+    if (nowNanos - lastTickNanos < EndpointHealth.PROBE_INTERVAL_NANOS) {
+      detector.checkBusyConnections(nowNanos);
     }
     if (!binding.isBound()) {
       detector.sendBindingProbes(nowNanos);
     }
     router.resetSearch();
-    checkCalls();
+    checkCalls(detector.hasCallsOnSuspectedConnection() ? calls.values() : timers.findDueCalls(nowNanos));
     outbox.flush();
     scheduleTick();
   }
 
-  /** Ends calls at their deadline, and sends those that are due. */
-  private void checkCalls() {
+  /** Ends those of checkedCalls that are at their deadline, and sends those that are due. */
+  private void checkCalls(Collection<Call> checkedCalls) {
     var expiredCalls = new ArrayList<Call>();
-    for (Call call : calls.values()) {
+    for (Call call : checkedCalls) {
       if (nowNanos >= call.deadlineNanos) {
         expiredCalls.add(call);
       } else if (call.inFlight) {
@@ -356,11 +353,25 @@ final class Dispatcher {
       } else if (nowNanos >= call.retryNanos) {
         sendCall(call);
       }
+      timers.setDueNanos(call, Math.min(call.deadlineNanos, getNextSendNanos(call)));
     }
     for (Call call : expiredCalls) {
       call.abandonSend();
       completeCall(call, call.lastRefusal != null ? call.lastRefusal : createTimeoutRefusal(call));
     }
+  }
+
+  /** Returns the earliest time for another send of call, unless it gets a response or its connection is suspected. */
+  private long getNextSendNanos(Call call) {
+    if (!call.inFlight) {
+      return call.retryNanos;
+    }
+    Route route = router.getRoute(call);
+    long moveNanos =
+        route == null ? nowNanos + Route.STALL_NANOS : route.getEarliestMoveNanos(call, nowNanos);
+    long remainingNanos = call.getLossTimeoutNanos() - call.getWaitedNanos(nowNanos);
+    // An overdue call has found no resend credit, as will the rest of its backlog in each tick.
+    return remainingNanos > 0 ? Math.min(moveNanos, nowNanos + remainingNanos) : moveNanos;
   }
 
   private Response createTimeoutRefusal(Call call) {
@@ -384,8 +395,7 @@ final class Dispatcher {
   private void checkSend(Call call, Connection connection) {
     Node node = connection.node;
     long waitedNanos = call.getWaitedNanos(nowNanos);
-    // A transfer that advances can delay the probes of the main connection.
-    if (!node.isServing() && !connection.isServing() && (waitedNanos >= 0 || call.isWatch())) {
+    if (connection.isSuspected() && (waitedNanos >= 0 || call.isWatch())) {
       Node target = router.chooseNode(call, node);
       if (target != null && node.main.health.shouldMoveCallsTo(target.main.health)) {
         sendCall(call, target);
@@ -396,10 +406,8 @@ final class Dispatcher {
       }
     }
     Route route = router.getRoute(call);
-    // A node that serves other calls may still have lost this one.
-    long lossNanos = Math.max(call.timeoutNanos / 3, EndpointHealth.MIN_PROBE_TIMEOUT_NANOS);
     if ((route != null && route.hasNewerLeader(call, nowNanos))
-        || (waitedNanos >= lossNanos && node.isAvailable() && limiter.tryAcquireResend())) {
+        || (waitedNanos >= call.getLossTimeoutNanos() && node.isAvailable() && limiter.tryAcquireResend())) {
       sendCall(call);
     }
   }
@@ -432,16 +440,11 @@ final class Dispatcher {
       call.firstNode = node;
       node.getWindow(call).callCount++;
     }
-    call.abandonSend();
     Connection connection = outbox.chooseConnection(node, call);
-    connection.hasCalls = true;
-    connection.health.recordSend(nowNanos);
-    call.connection = connection;
-    call.inFlight = true;
-    call.sentNanos = nowNanos;
-    call.requestId =
-        (call.sequenceNumber << SEND_COUNT_BITS)
-            | (call.sendCount++ & ((1 << SEND_COUNT_BITS) - 1));
+    call.startSend(connection, nowNanos);
+    if (connection.inFlightCount == 1) {
+      detector.addBusyConnection(connection);
+    }
     long timeoutMillis =
         (remainingNanos - Math.min(MAX_REPLY_MARGIN_NANOS, remainingNanos / 5)) / 1_000_000;
     Request sendFields =
@@ -467,7 +470,8 @@ final class Dispatcher {
     if (!call.inFlight || response.getRequestId() != call.requestId) {
       return; // A failure of an earlier send says nothing about the latest.
     }
-    call.inFlight = false;
+    call.endSend();
+    timers.setDueNanos(call, CallTimers.IMMEDIATELY);
     if (response.getResultWithheld()) {
       call.connectionKind = Connection.Kind.DOWNLOAD;
       sendCall(call, node);
@@ -519,7 +523,10 @@ final class Dispatcher {
   }
 
   private void completeCall(Call call, Response response) {
-    calls.remove(call.sequenceNumber);
+    call.endSend();
+    if (calls.remove(call.sequenceNumber) != null) {
+      timers.removeCall(call);
+    }
     if (call.firstNode != null) {
       call.firstNode.getWindow(call).callCount--;
     }

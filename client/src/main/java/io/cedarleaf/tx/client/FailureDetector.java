@@ -5,7 +5,9 @@ import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.EndpointHealth.Action;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +38,10 @@ final class FailureDetector {
   private final ClusterBinding binding;
   private final Outbox outbox;
   private final Consumer<Connection> failureListener;
+
+  /** Includes each connection with a call in flight. */
+  private final Set<Connection> busyConnections = new LinkedHashSet<>();
+
   private String lastFailure = "no response";
 
   /** When the probes sent to unavailable nodes would have ended at SEARCH_PROBE_NANOS each. */
@@ -100,8 +106,29 @@ final class FailureDetector {
     failureListener.accept(connection);
   }
 
+  /** Includes connection in {@link #checkBusyConnections} while it has calls in flight. */
+  void addBusyConnection(Connection connection) {
+    busyConnections.add(connection);
+  }
+
+  /** Checks each connection with a call in flight, and the main connection of its node. */
+  void checkBusyConnections(long nowNanos) {
+    busyConnections.removeIf(connection -> connection.inFlightCount == 0);
+    for (Connection connection : busyConnections) {
+      checkConnection(connection, connection.busyStartNanos, nowNanos);
+      if (!connection.isMain()) {
+        checkConnection(connection.node.main, connection.busyStartNanos, nowNanos);
+      }
+    }
+  }
+
+  boolean hasCallsOnSuspectedConnection() {
+    return busyConnections.stream()
+        .anyMatch(connection -> connection.inFlightCount > 0 && connection.isSuspected());
+  }
+
   /** Checks a connection that has been needed since waitStartNanos. */
-  void checkConnection(Connection connection, long waitStartNanos, long nowNanos) {
+  private void checkConnection(Connection connection, long waitStartNanos, long nowNanos) {
     EndpointHealth health = connection.health;
     boolean wasResponding = health.isResponding();
     Action action = health.pollAction(waitStartNanos, nowNanos);

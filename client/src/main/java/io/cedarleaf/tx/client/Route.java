@@ -6,7 +6,7 @@ import java.util.List;
 /** The replicas of one shard, and its presumed leader. */
 final class Route {
   /** A former leader forwards its calls, so they are resent only if it answers none this long. */
-  private static final long STALL_NANOS = 500_000_000;
+  static final long STALL_NANOS = 500_000_000;
 
   /** The presumed leader is first. */
   final List<Node> replicas = new ArrayList<>();
@@ -41,6 +41,14 @@ final class Route {
     replicas.remove(leader);
     replicas.add(0, leader);
     return true;
+  }
+
+  /** Returns a time before which {@link #hasNewerLeader} is false, whatever hints arrive. */
+  long getEarliestMoveNanos(Call call, long nowNanos) {
+    return STALL_NANOS
+        + (call.sentNanos < leaderChangeNanos
+            ? Math.max(leaderChangeNanos, forwardNanos)
+            : nowNanos);
   }
 
   /** Returns whether call is stalled, and another node has taken over the shard since its send. */

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.client.FakeCluster.Send;
@@ -45,6 +46,34 @@ class DispatcherTest {
     cluster.advanceMillis(1_000);
     assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(cluster.sends).hasSize(1_100);
+  }
+
+  @Test
+  void retriesALateRefusalAfterItsBackoff() {
+    var commit = cluster.createConnectedClient().commit(ID, STEPS);
+    cluster.advanceMillis(100);
+    cluster.handler = request -> COMMITTED;
+    cluster.respond(cluster.sends.get(0), Responses.createRefusal(RefusalCode.UNAVAILABLE, ""));
+    cluster.advanceMillis(75);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void resendsAndExpiresEachCallWithinOneTickOfItsOwnTimeouts() {
+    var client = cluster.createConnectedClient();
+    Request.Builder request = Request.newBuilder().setGetStatus(ID);
+    var longCall = client.execute(request.setTimeoutMillis(3_600).build());
+    var shortCall = client.execute(request.setTimeoutMillis(110).build());
+    cluster.advanceMillis(109);
+    assertThat(shortCall).isNotDone();
+    cluster.advanceMillis(26);
+    assertThat(shortCall).isDone();
+
+    cluster.advanceMillis(1_199 - 135);
+    assertThat(cluster.sends).hasSize(2);
+    cluster.advanceMillis(27);
+    assertThat(cluster.sends).hasSize(3);
+    assertThat(longCall).isNotDone();
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
  * absent records. A user index is local to the generator; generators have disjoint accounts.
  *
  * <p>A value is its account and save index (two big-endian 32-bit integers) followed by
- * pseudorandom bytes derived from them, so the value itself says what it should contain.
+ * pseudorandom bytes or English text derived from them, so the value itself says what it should contain.
  */
 final class DataSet {
   static final int ACCOUNT_COUNT = 30_000_000;
@@ -70,7 +70,12 @@ final class DataSet {
     var random = new SplittableRandom(getValueSeed(userIndex, saveIndex));
     int sizeBytes =
         options.noteBytes > 0 ? options.noteBytes : options.profile.sampleNoteBytes(random);
-    return generateValue(userIndex, saveIndex, sizeBytes, random);
+    if (options.profile != Profile.CEDARLEAF_TEXT) {
+      return generateValue(userIndex, saveIndex, sizeBytes, random);
+    }
+    ByteBuffer buffer = allocateValue(userIndex, saveIndex, sizeBytes);
+    EnglishText.fillBuffer(buffer, random);
+    return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, sizeBytes);
   }
 
   ByteString generateLogEntry(int userIndex, int saveIndex) {
@@ -87,10 +92,14 @@ final class DataSet {
     return valueSeed + ((long) getAccount(userIndex) << Integer.SIZE) + saveIndex;
   }
 
+  /** Returns a buffer of whole longs, positioned after the header. */
+  private ByteBuffer allocateValue(int userIndex, int saveIndex, int sizeBytes) {
+    return ByteBuffer.allocate(Math.ceilDiv(sizeBytes, Long.BYTES) * Long.BYTES).putInt(getAccount(userIndex)).putInt(saveIndex);
+  }
+
   private ByteString generateValue(
       int userIndex, int saveIndex, int sizeBytes, SplittableRandom random) {
-    ByteBuffer buffer = ByteBuffer.allocate(Math.ceilDiv(sizeBytes, Long.BYTES) * Long.BYTES);
-    buffer.putInt(getAccount(userIndex)).putInt(saveIndex);
+    ByteBuffer buffer = allocateValue(userIndex, saveIndex, sizeBytes);
     while (buffer.hasRemaining()) {
       buffer.putLong(random.nextLong());
     }

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 /** The traffic patterns. docs/workloads.md describes them. */
 public enum Profile {
   CEDARLEAF,
+  CEDARLEAF_TEXT,
   UNIFORM,
   ZIPF,
   VIRAL,
@@ -41,7 +42,7 @@ public enum Profile {
   }
 
   int getDefaultUserCount() {
-    return this == CEDARLEAF ? 2_000_000 : 200_000;
+    return isCedarleaf() ? 2_000_000 : 200_000;
   }
 
   /** The comparison profiles overwrite existing notes, as the peer benchmarks do. */
@@ -51,26 +52,26 @@ public enum Profile {
 
   /** Returns the fraction of saves that stage the note and stall. */
   double getStagedFraction() {
-    return this == CEDARLEAF ? 0.05 : 0;
+    return isCedarleaf() ? 0.05 : 0;
   }
 
   double getDuplicatedFraction() {
-    return this == CEDARLEAF ? 0.01 : 0;
+    return isCedarleaf() ? 0.01 : 0;
   }
 
   double getRacedFraction() {
-    return this == CEDARLEAF ? 0.005 : 0;
+    return isCedarleaf() ? 0.005 : 0;
   }
 
   int getReadsPerSave() {
-    return this == CEDARLEAF ? 2 : 0;
+    return isCedarleaf() ? 2 : 0;
   }
 
   /** Returns the fraction of saves that add to a hot counter. */
   double getHotFraction() {
     return switch (this) {
       case UNIFORM, ZIPF, CONTENDED -> 0;
-      case CEDARLEAF, VIRAL -> VIRAL_FRACTION;
+      case CEDARLEAF, CEDARLEAF_TEXT, VIRAL -> VIRAL_FRACTION;
       case HOT_COUNTER -> 1;
     };
   }
@@ -84,17 +85,21 @@ public enum Profile {
     return switch (this) {
       case UNIFORM -> random.nextInt(COUNTER_COUNT);
       case ZIPF -> sampleZipf(random);
-      case CEDARLEAF, VIRAL ->
+      case CEDARLEAF, CEDARLEAF_TEXT, VIRAL ->
           random.nextDouble() < VIRAL_FRACTION ? HOT_COUNTER_INDEX : sampleZipf(random);
       case HOT_COUNTER, CONTENDED -> HOT_COUNTER_INDEX;
     };
   }
 
-  /** For CEDARLEAF: log-normal with sigma 1 and a mean of 2 KiB, from 32 bytes to 256 KiB. */
+  /** For Cedarleaf: log-normal with sigma 1 and a mean of 2 KiB, from 32 bytes to 256 KiB. */
   int sampleNoteBytes(RandomGenerator random) {
-    return this == CEDARLEAF
+    return isCedarleaf()
         ? Math.clamp(Math.round(2048 * Math.exp(random.nextGaussian() - 0.5)), 32, 256 << 10)
         : 1024;
+  }
+
+  private boolean isCedarleaf() {
+    return this == CEDARLEAF || this == CEDARLEAF_TEXT;
   }
 
   private static int sampleZipf(RandomGenerator random) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.SplittableRandom;
@@ -59,6 +60,26 @@ class ProfileTest {
     }
 
     assertThat(compressed.size()).isGreaterThan(1_000 * 1_000);
+  }
+
+  @Test
+  void generatesTextNotesThatCompressToAboutHalf() throws IOException {
+    var options = new WorkloadOptions(Profile.CEDARLEAF_TEXT);
+    var dataSet = new DataSet(options);
+    var compressed = new ByteArrayOutputStream();
+    double sizeBytes = 0;
+    for (int index = 0; index < 1_000; index++) {
+      ByteString note = dataSet.generateNote(index % 10, index);
+      assertThat(note).isEqualTo(new DataSet(options).generateNote(index % 10, index));
+      assertThat(DataSet.parseSaveIndex(note)).isEqualTo(index);
+      assertThat(note.substring(8).toStringUtf8()).matches("[A-Za-z0-9 .,;:?'\"()\n-]+");
+      sizeBytes += note.size();
+      try (var output = new DeflaterOutputStream(compressed)) {
+        note.writeTo(output);
+      }
+    }
+
+    assertThat(compressed.size() / sizeBytes).isBetween(0.45, 0.55);
   }
 
   @Test

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Sends calls and resends them until they have an answer or reach their deadline.
  *
  * <p>A call moves when the {@link EndpointHealth} of its node says so, or its {@link Route} has a
- * newer leader. One periodic tick, which stops when idle, serves all timeouts. It checks only the calls that are due, unless a connection is suspected. Everything but
- * submit and close runs on the scheduler.
+ * newer leader. One periodic tick, which stops when idle, serves all timeouts. It checks only the
+ * calls that are due, unless a connection is suspected. Everything but submit and close runs on the
+ * scheduler.
  */
 final class Dispatcher {
   private static final long TICK_NANOS = 25_000_000;
@@ -337,7 +338,8 @@ final class Dispatcher {
       detector.sendBindingProbes(nowNanos);
     }
     router.resetSearch();
-    checkCalls(detector.hasCallsOnSuspectedConnection() ? calls.values() : timers.findDueCalls(nowNanos));
+    checkCalls(
+        detector.hasCallsOnSuspectedConnection() ? calls.values() : timers.findDueCalls(nowNanos));
     outbox.flush();
     scheduleTick();
   }
@@ -361,7 +363,10 @@ final class Dispatcher {
     }
   }
 
-  /** Returns the earliest time for another send of call, unless it gets a response or its connection is suspected. */
+  /**
+   * Returns the earliest time for another send of call, unless it gets a response or its connection
+   * is suspected.
+   */
   private long getNextSendNanos(Call call) {
     if (!call.inFlight) {
       return call.retryNanos;
@@ -407,7 +412,9 @@ final class Dispatcher {
     }
     Route route = router.getRoute(call);
     if ((route != null && route.hasNewerLeader(call, nowNanos))
-        || (waitedNanos >= call.getLossTimeoutNanos() && node.isAvailable() && limiter.tryAcquireResend())) {
+        || (waitedNanos >= call.getLossTimeoutNanos()
+            && node.isAvailable()
+            && limiter.tryAcquireResend())) {
       sendCall(call);
     }
   }

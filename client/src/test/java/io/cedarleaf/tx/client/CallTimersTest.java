@@ -24,7 +24,8 @@ class CallTimersTest {
         timers.addCall(call);
         expectedDueNanos.put(call, CallTimers.IMMEDIATELY);
       } else {
-        Call call = List.copyOf(expectedDueNanos.keySet()).get(random.nextInt(expectedDueNanos.size()));
+        Call call =
+            List.copyOf(expectedDueNanos.keySet()).get(random.nextInt(expectedDueNanos.size()));
         if (action < 5) {
           timers.removeCall(call);
           expectedDueNanos.remove(call);

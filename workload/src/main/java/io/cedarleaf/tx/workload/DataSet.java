@@ -12,7 +12,8 @@ import java.util.SplittableRandom;
  * absent records. A user index is local to the generator; generators have disjoint accounts.
  *
  * <p>A value is its account and save index (two big-endian 32-bit integers) followed by
- * pseudorandom bytes or English text derived from them, so the value itself says what it should contain.
+ * pseudorandom bytes or English text derived from them, so the value itself says what it should
+ * contain.
  */
 final class DataSet {
   static final int ACCOUNT_COUNT = 30_000_000;
@@ -94,7 +95,9 @@ final class DataSet {
 
   /** Returns a buffer of whole longs, positioned after the header. */
   private ByteBuffer allocateValue(int userIndex, int saveIndex, int sizeBytes) {
-    return ByteBuffer.allocate(Math.ceilDiv(sizeBytes, Long.BYTES) * Long.BYTES).putInt(getAccount(userIndex)).putInt(saveIndex);
+    return ByteBuffer.allocate(Math.ceilDiv(sizeBytes, Long.BYTES) * Long.BYTES)
+        .putInt(getAccount(userIndex))
+        .putInt(saveIndex);
   }
 
   private ByteString generateValue(

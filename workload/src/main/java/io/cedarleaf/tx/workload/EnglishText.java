@@ -43,7 +43,10 @@ final class EnglishText {
   }
 
   private static void expandTemplate(
-      String template, Map<String, List<String>> rules, RandomGenerator random, StringBuilder text) {
+      String template,
+      Map<String, List<String>> rules,
+      RandomGenerator random,
+      StringBuilder text) {
     int index = 0;
     for (int braceIndex; (braceIndex = template.indexOf('{', index)) >= 0; ) {
       text.append(template, index, braceIndex);
@@ -57,7 +60,8 @@ final class EnglishText {
 
   private static Map<String, List<String>> loadRules() {
     var properties = new Properties();
-    try (var input = Resources.getResource(EnglishText.class, "english-grammar.properties").openStream()) {
+    try (var input =
+        Resources.getResource(EnglishText.class, "english-grammar.properties").openStream()) {
       properties.load(input);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

@@ -37,7 +37,8 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--profile",
       required = true,
-      description = "cedarleaf, cedarleaf-text, uniform, zipf, viral, hot-counter, contended or random.")
+      description =
+          "cedarleaf, cedarleaf-text, uniform, zipf, viral, hot-counter, contended or random.")
   private String profile;
 
   @Option(

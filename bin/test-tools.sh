@@ -45,3 +45,4 @@ if ! command -v ruff >/dev/null || ! command -v mypy >/dev/null; then
   install_conda_packages python ruff mypy
 fi
 command -v lychee >/dev/null || install_conda_packages lychee lychee
+command -v weed >/dev/null || install_conda_packages seaweedfs seaweedfs

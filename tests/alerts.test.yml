@@ -338,3 +338,23 @@ tests:
         eval_time: 4m
         exp_samples:
           - { labels: '{alertname="CedartxLinkCut",instance="a"}', value: 1 }
+  - name: a continuous backup stops after five minutes
+    interval: 1m
+    input_series:
+      - {
+          series: 'cedartx_backup_restorable_end_seconds{job="backup",instance="b"}',
+          values: 0+60x5 300x20,
+        }
+      - {
+          series: 'cedartx_replica_feed_lag_seconds{job="cedartx",instance="a",group="0"}',
+          values: 2x5 60+60x19,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="CedartxBackupStale"}', value: 1 }
+          - { labels: '{alertname="CedartxFeedBehind"}', value: 1 }

@@ -66,6 +66,8 @@ test("a node exports every metric and label value that a rule or a query names",
   const selectors = [...expressions.matchAll(/\b((?:cedartx|jvm|process)_\w+)(?:\{([^}]*)\})?/g)];
   assert.ok(selectors.length > rules.length + queries.length / 2);
   for (const [selector, name = "", matchers = ""] of selectors) {
+    // ContinuousBackupTest reads this one from the backup process.
+    if (name === "cedartx_backup_restorable_end_seconds") continue;
     const lines = series.filter((line) => line.split(/[{ ]/)[0] === name);
     assert.notEqual(lines.length, 0, `${selector} does not exist`);
     for (const [, label = "", values = ""] of matchers.matchAll(/\b(?!job)(\w+)=~?"([^"]*)"/g)) {

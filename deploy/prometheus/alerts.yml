@@ -135,6 +135,18 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has held an intent for {{ $value | humanizeDuration }}"}
+      - alert: CedartxFeedBehind
+        expr: |
+          max by (job) (cedartx_replica_feed_lag_seconds) > 600
+            or max by (job) (cedartx_replica_expired_feeds) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A change feed or a continuous backup is over 10 minutes behind, or has expired"}
+      - alert: CedartxBackupStale
+        expr: time() - cedartx_backup_restorable_end_seconds > 300
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The continuous backup on {{ $labels.instance }} cannot restore the last 5 minutes"}
       - alert: CedartxDiskLow
         expr: cedartx_disk_available_bytes / cedartx_disk_size_bytes < 0.2
         for: 10m

@@ -11,3 +11,7 @@ scrape_configs:
     authorization: {credentials_file: /etc/prometheus/cedartx/token}
     static_configs:
       - targets: ["10.0.0.1:7400", "10.0.0.2:7400", "10.0.0.3:7400"]
+  # The --metrics-address of a continuous backup. Its job name must not start with "cedartx".
+  # - job_name: backup
+  #   static_configs:
+  #     - targets: ["10.0.0.9:7490"]

@@ -30,11 +30,15 @@ class DeadConsumerTest extends ScriptedTest {
     assertThat(readAt(firstTimestamp).hasReadResult()).isTrue();
     assertThat(getFeed().getState()).isEqualTo(FeedState.FEED_STATE_ACTIVE);
 
+    assertThat(cluster.getNode(0).getReplicaStatuses().getFirst().getFeedLagMillis())
+        .isGreaterThan(100_000);
+
     // The reserve is a tenth of this disk.
     FullDiskTest.setAvailablePercent(cluster.getNode(2), 18);
     cluster.runFor(SECOND.multipliedBy(5));
 
     overwriteNote();
+    assertThat(cluster.getNode(0).getReplicaStatuses().getFirst().getExpiredFeedCount()).isOne();
     assertThat(getFeed().getExpiryReason()).contains("disk");
     assertThat(readAt(firstTimestamp).getRefusal().getCode())
         .isEqualTo(RefusalCode.SNAPSHOT_EXPIRED);

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.testing;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import java.time.Duration;
 import java.util.concurrent.Callable;
 
 /** Waits for the work of other threads and processes. */
@@ -9,10 +8,15 @@ public final class Conditions {
   private Conditions() {}
 
   public static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
+    waitUntil(Duration.ofSeconds(30), condition);
+  }
+
+  public static void waitUntil(Duration timeout, Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.call()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new AssertionError("The condition is still false after 30 s");
+        throw new AssertionError(
+            "The condition is still false after " + timeout.toSeconds() + " s");
       }
       Thread.sleep(50);
     }

@@ -189,6 +189,8 @@ final class Shard implements GroupReplica {
         .setRestoring(state.maintenance.isRestoring())
         .setValidatedIntentCount(state.validatedIntents.size())
         .setOldestIntentAgeMillis(leader == null ? 0 : leader.getOldestIntentAgeMillis())
+        .setFeedLagMillis(state.feeds.computeMaxLagMillis(timestampClient.getNewestTimestamp()))
+        .setExpiredFeedCount(state.feeds.countExpiredFeeds())
         .setPendingRangeCount(state.pendingRanges.size())
         .setStagedIntentCount(state.stagedIntents.size())
         .setOpenTransactionCount(state.openRecords.size());

@@ -1,141 +1,154 @@
 package io.cedarleaf.tx.cli.backup;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.cedarleaf.tx.api.LostValues;
-import io.cedarleaf.tx.api.proto.MaintenanceRequest;
-import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.DurationConverter;
 import io.cedarleaf.tx.cli.common.OutputOptions;
-import io.cedarleaf.tx.storage.file.StrictFiles;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
-/** Writes or verifies a backup. */
+/** Writes, verifies or describes a backup. */
 @Command(
     name = "backup",
     description =
-        "Copy all records and outcomes at one snapshot to a directory, while the cluster serves.")
+        "Copy all records and outcomes while the cluster serves: at one snapshot, or continuously.")
 public final class BackupCommand implements Callable<Integer> {
+  /** With the day that a feed may lag, deleted data leaves an archive within 30 days. */
+  private static final Duration MAX_ARCHIVE_AGE = Duration.ofDays(29);
+
+  @Spec private CommandSpec command;
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private PacingOptions pacing;
+  @Mixin private TargetOptions targetOptions;
   @Mixin private OutputOptions output;
 
-  @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory.")
-  private Path directory;
+  @Parameters(
+      paramLabel = "TARGET",
+      description = "A directory, or s3://BUCKET/PREFIX. A new backup needs an empty one.")
+  private String location;
 
-  @Option(
-      names = "--verify",
-      description = "Check the existing backup in DIRECTORY instead. Needs no cluster.")
-  private boolean verifies;
+  @ArgGroup private Mode mode = new Mode();
+
+  private static final class Mode {
+    @Option(
+        names = "--continuous",
+        description =
+            "Keep copying every commit until stopped, so that any second can be restored. Run it again to resume.")
+    boolean isContinuous;
+
+    @Option(
+        names = "--verify",
+        description = "Check the existing backup in TARGET instead. Needs no cluster.")
+    boolean verifies;
+
+    @Option(
+        names = "--status",
+        description =
+            "Show which times the continuous backup in TARGET can restore. Needs no cluster.")
+    boolean showsStatus;
+  }
 
   @Option(
       names = "--skip-lost-values",
       description = "Omit and list the values that were damaged beyond repair, instead of failing.")
   private boolean skipsLostValues;
 
-  private final SkippedValues skippedValues = new SkippedValues();
+  @Option(
+      names = "--keep",
+      paramLabel = "DURATION",
+      defaultValue = "7d",
+      converter = DurationConverter.class,
+      description = "With --continuous: how far back to keep times restorable.")
+  private Duration keptPeriod;
 
-  private record ShardResult(PageFile.Summary file, MaintenanceState state) {}
+  @Option(
+      names = "--full-interval",
+      paramLabel = "DURATION",
+      defaultValue = "1d",
+      converter = DurationConverter.class,
+      description = "With --continuous: the time between two full backups.")
+  private Duration fullInterval;
+
+  @Option(
+      names = "--metrics-address",
+      paramLabel = "HOST:PORT",
+      description = "With --continuous: serve the restorable interval to Prometheus here.")
+  private @Nullable String metricsAddress;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    if (verifies) {
-      Manifest manifest = Manifest.read(directory);
-      manifest.verifyFiles(directory, output.getErr());
+    checkContinuousOptions();
+    Target target = targetOptions.openTarget(location);
+    Archive archive = Archive.findArchive(target);
+    if (mode.isContinuous) {
+      runContinuously(target);
+    } else if (archive != null && (mode.verifies || mode.showsStatus)) {
+      if (mode.verifies) {
+        archive.verifyFiles(output.getErr());
+      }
+      return archive.listContent().printStatus(output) ? 0 : 1;
+    } else if (mode.showsStatus) {
+      throw new CommandException(
+          "%s is not a continuous backup: it has no %s".formatted(target, Archive.FILE_NAME));
+    } else if (mode.verifies) {
+      Manifest manifest = Manifest.read(target);
+      manifest.verifyFiles(target, output.getErr());
       manifest.printReport(output, "Verified", startNanos);
     } else {
-      writeBackup().printReport(output, "Wrote", startNanos);
+      writeBackup(target).printReport(output, "Wrote", startNanos);
     }
     return 0;
   }
 
-  private Manifest writeBackup() throws IOException, InterruptedException {
+  private void checkContinuousOptions() {
+    for (String name : List.of("--keep", "--full-interval", "--metrics-address")) {
+      if (!mode.isContinuous && command.commandLine().getParseResult().hasMatchedOption(name)) {
+        throw targetOptions.createUsageError(name + " needs --continuous");
+      }
+    }
+    if (fullInterval.toSeconds() < 1
+        || keptPeriod.plus(fullInterval).compareTo(MAX_ARCHIVE_AGE) > 0) {
+      throw targetOptions.createUsageError(
+          "--keep is %d s and --full-interval %d s; expected an interval of at least 1s, and a sum of at most %dd"
+              .formatted(
+                  keptPeriod.toSeconds(), fullInterval.toSeconds(), MAX_ARCHIVE_AGE.toDays()));
+    }
+  }
+
+  private Manifest writeBackup(Target target) throws IOException, InterruptedException {
     RateLimiter limiter = pacing.createLimiter();
-    checkDirectory();
-    Instant startTime = Instant.now();
-    try (ClusterConnection connection = connectionOptions.connect();
-        PinnedSnapshot snapshot = PinnedSnapshot.open(connection, limiter);
-        var progress = new Progress(output.getErr(), "backup", connection.getShardCount())) {
-      Files.createDirectories(directory);
-      List<ShardResult> results =
-          ClusterConnection.runTasks(
-              connection.getShardCount(),
-              connection.parallelism,
-              shard -> copyShard(connection, snapshot, shard, progress));
-      List<MaintenanceState> states = results.stream().map(ShardResult::state).toList();
-      SkippedValues.Summary skipped = skippedValues.createSummary();
-      var manifest =
-          new Manifest(
-              Manifest.FORMAT_VERSION,
-              connection.map.getClusterId(),
-              startTime.toString(),
-              Long.toString(snapshot.getTimestamp()),
-              RetentionCommand.getLongestRetention(states),
-              states.stream()
-                  .mapToLong(MaintenanceState::getOutcomeHorizonMillis)
-                  .max()
-                  .orElseThrow(),
-              results.stream().map(ShardResult::file).toList(),
-              skipped);
-      manifest.write(directory);
-      return manifest;
+    if (!target.isEmpty()) {
+      throw new CommandException(target + " is not empty; each backup needs its own directory");
+    }
+    try (ClusterConnection connection = connectionOptions.connect()) {
+      return new FullBackupWriter(connection, limiter, skipsLostValues, output.getErr())
+          .writeBackup(_ -> target);
     }
   }
 
-  private ShardResult copyShard(
-      ClusterConnection connection, PinnedSnapshot snapshot, int shard, Progress progress)
-      throws IOException, InterruptedException {
-    try (var writer = new PageFile.Writer(directory, shard)) {
-      PinnedSnapshot.PageConsumer consumer =
-          page -> {
-            writer.writePage(page);
-            progress.addPage(page);
-          };
-      if (skipsLostValues) {
-        snapshot.readRemainingRecords(
-            shard,
-            consumer,
-            key -> {
-              skippedValues.addKey(key);
-              output.getErr().println("Skipped a lost value of " + LostValues.formatKey(key));
-            });
-      } else {
-        snapshot.readRecords(shard, consumer);
-      }
-      snapshot.readOutcomes(shard, consumer);
-      snapshot.releaseShard(shard).join();
-      // Read last, so that the horizon covers every outcome that was purged during the copy.
-      MaintenanceState state =
-          connection
-              .executeMaintenance(shard, MaintenanceRequest.newBuilder().setDescribe(true))
-              .getMaintenanceState();
-      progress.finishShard();
-      return new ShardResult(writer.finishFile(), state);
-    }
-  }
-
-  private void checkDirectory() throws IOException {
-    if (!StrictFiles.exists(directory)) {
-      return;
-    }
-    if (!Files.isDirectory(directory)) {
-      throw new CommandException(directory + " is not a directory");
-    }
-    try (Stream<Path> entries = Files.list(directory)) {
-      if (entries.findAny().isPresent()) {
-        throw new CommandException(
-            directory + " is not empty; each backup needs its own directory");
-      }
+  private void runContinuously(Target target) throws IOException, InterruptedException {
+    RateLimiter limiter = pacing.createLimiter();
+    try (var metrics = new BackupMetrics(metricsAddress);
+        ClusterConnection connection = connectionOptions.connect()) {
+      new ContinuousBackup(
+              connection,
+              Archive.openForWriting(target, connection.map.getClusterId()),
+              new ContinuousBackup.Schedule(fullInterval, keptPeriod),
+              () -> new FullBackupWriter(connection, limiter, skipsLostValues, output.getErr()),
+              metrics,
+              output.getErr())
+          .runUntilInterrupted();
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.CopyOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -18,10 +19,13 @@ final class DurableFiles {
     }
   }
 
-  /** Renames temporaryFile to file, which must not exist, once its content is durable. */
-  static void publishFile(Path temporaryFile, Path file) throws IOException {
+  /**
+   * Renames temporaryFile to file once its content is durable. Without options, file must not
+   * exist.
+   */
+  static void publishFile(Path temporaryFile, Path file, CopyOption... options) throws IOException {
     syncPath(temporaryFile);
-    Files.move(temporaryFile, file);
+    Files.move(temporaryFile, file, options);
     syncPath(requireNonNull(file.toAbsolutePath().getParent()));
   }
 }

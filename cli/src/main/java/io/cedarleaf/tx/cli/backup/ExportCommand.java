@@ -22,13 +22,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.exc.JacksonIOException;
 
 /** Writes all records as JSON Lines. */
-@Command(name = "export", description = "Write all records at one snapshot as JSON Lines.")
+@Command(
+    name = "export",
+    description = "Write the records of a cluster or a backup at one snapshot as JSON Lines.")
 public final class ExportCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private PacingOptions pacing;
@@ -37,64 +41,132 @@ public final class ExportCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "A new file, or - for standard output.")
   private Path file;
 
+  @Option(
+      names = "--prefix",
+      paramLabel = "TEXT",
+      description = "Only the partitions that start with this.")
+  private String partitionPrefix = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "TARGET",
+      description = "Read this backup instead of a cluster: a directory, or s3://BUCKET/PREFIX.")
+  private @Nullable String location;
+
+  @Mixin private TargetOptions targetOptions;
+  @Mixin private RestorePointOptions pointOptions;
+
   private record Report(String snapshot, long recordCount, double seconds) {}
+
+  /** Passes the pages of one shard to consumer. */
+  private interface ShardReader {
+    void readShard(int shard, PinnedSnapshot.PageConsumer consumer)
+        throws IOException, InterruptedException;
+  }
+
+  private record Source(long timestamp, int shardCount, int threadCount, ShardReader reader) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     RateLimiter limiter = pacing.createLimiter();
-    boolean writesStandardOutput = file.toString().equals("-");
-    if (!writesStandardOutput && StrictFiles.exists(file)) {
+    if (location == null && pointOptions.timestamp != null) {
+      throw targetOptions.createUsageError("--at needs --from with a continuous backup");
+    }
+    if (!writesStandardOutput() && StrictFiles.exists(file)) {
       throw new CommandException(file + " already exists; export does not overwrite it");
     }
+    if (location != null) {
+      try (var point =
+          RestorePoint.selectPoint(targetOptions.openTarget(location), pointOptions.timestamp)) {
+        point.prepareContent(pointOptions.temporaryDirectory, partitionPrefix, output.getErr());
+        point.manifest.printSkippedValues(output.getErr());
+        exportRecords(
+            new Source(
+                point.timestamp,
+                point.getShardCount(),
+                Manifest.READ_THREAD_COUNT,
+                point::readShard));
+      }
+      return 0;
+    }
     try (ClusterConnection connection = connectionOptions.connect();
-        PinnedSnapshot snapshot = PinnedSnapshot.open(connection, limiter);
-        var progress = new Progress(output.getErr(), "export", connection.getShardCount())) {
-      if (writesStandardOutput) {
+        PinnedSnapshot snapshot = PinnedSnapshot.open(connection, limiter)) {
+      ShardReader reader =
+          (shard, consumer) -> {
+            snapshot.readRecords(shard, consumer);
+            snapshot.releaseShard(shard).join();
+          };
+      exportRecords(
+          new Source(
+              snapshot.getTimestamp(), connection.getShardCount(), connection.parallelism, reader));
+    }
+    return 0;
+  }
+
+  private boolean writesStandardOutput() {
+    return file.toString().equals("-");
+  }
+
+  private void exportRecords(Source source) throws IOException, InterruptedException {
+    try (var progress = new Progress(output.getErr(), "export", source.shardCount)) {
+      if (writesStandardOutput()) {
         // Unlike System.out, this stream reports a closed pipe or a full disk.
-        writeShards(connection, snapshot, new FileOutputStream(FileDescriptor.out), progress);
+        writeShards(source, new FileOutputStream(FileDescriptor.out), progress);
       } else {
-        writeFile(connection, snapshot, progress);
+        writeFile(source, progress);
       }
       String text =
-          "Exported %s at snapshot %d".formatted(progress.formatTotals(), snapshot.getTimestamp());
-      if (writesStandardOutput) {
+          "Exported %s at snapshot %d (%s)"
+              .formatted(
+                  progress.formatTotals(),
+                  source.timestamp,
+                  ArchiveContent.formatTime(source.timestamp));
+      if (writesStandardOutput()) {
         output.getErr().println(text);
       } else {
         output.printResult(
             new Report(
-                Long.toString(snapshot.getTimestamp()),
+                Long.toString(source.timestamp),
                 progress.getRecordCount(),
                 progress.getElapsedSeconds()),
             text);
       }
     }
-    return 0;
   }
 
   /** The file gets its name only when it is complete. */
-  private void writeFile(ClusterConnection connection, PinnedSnapshot snapshot, Progress progress)
+  private void writeFile(Source source, Progress progress)
       throws IOException, InterruptedException {
     Path temporaryFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
     OutputStream stream = Files.newOutputStream(temporaryFile, StandardOpenOption.CREATE_NEW);
     temporaryFile.toFile().deleteOnExit();
     try (stream) {
-      writeShards(connection, snapshot, stream, progress);
+      writeShards(source, stream, progress);
     }
     DurableFiles.publishFile(temporaryFile, file);
   }
 
-  private static void writeShards(
-      ClusterConnection connection, PinnedSnapshot snapshot, OutputStream stream, Progress progress)
+  private void writeShards(Source source, OutputStream stream, Progress progress)
       throws IOException, InterruptedException {
     var largeLogPermit = new Semaphore(1, /* fair= */ true);
     ClusterConnection.runTasks(
-        connection.getShardCount(),
-        connection.parallelism,
+        source.shardCount,
+        source.threadCount,
         shard -> {
-          snapshot.readRecords(shard, new LineWriter(stream, progress, largeLogPermit));
+          var writer = new LineWriter(stream, progress, largeLogPermit);
+          source.reader.readShard(shard, page -> writer.acceptPage(selectRecords(page)));
           progress.finishShard();
-          return snapshot.releaseShard(shard).join();
+          return shard;
         });
+  }
+
+  private BackupPage selectRecords(BackupPage page) {
+    return BackupPage.newBuilder()
+        .addAllRecords(
+            page.getRecordsList().stream()
+                .filter(record -> record.getKey().getPartition().startsWith(partitionPrefix))
+                .toList())
+        .build();
   }
 
   /** Formats one shard's pages. Holds the parts of a log until its oldest has arrived. */

@@ -19,7 +19,7 @@ final class LogTerminator implements PinnedSnapshot.PageConsumer {
   }
 
   @Override
-  public void acceptPage(BackupPage page) throws IOException {
+  public void acceptPage(BackupPage page) throws IOException, InterruptedException {
     if (page.getRecordsCount() == 0) {
       return;
     }
@@ -33,7 +33,7 @@ final class LogTerminator implements PinnedSnapshot.PageConsumer {
   }
 
   /** Passes the held page on, as the end of its last record. */
-  void flushPage() throws IOException {
+  void flushPage() throws IOException, InterruptedException {
     if (heldPage != null) {
       BackupPage.Builder page = heldPage.toBuilder();
       page.getRecordsBuilder(page.getRecordsCount() - 1).clearCursor();

@@ -5,14 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
-import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +38,8 @@ record Manifest(
   /** Version 2 added skippedValues, and version 3 trimmed logs and abort times. */
   static final int FORMAT_VERSION = 3;
 
-  private static final String FILE_NAME = "manifest.json";
+  static final String FILE_NAME = "manifest.json";
+  static final int READ_THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
   private static final String ID_FIELD = "backup_id";
   private static final int MAX_FILE_BYTES = 32 << 20;
   private static final JsonMapper MAPPER =
@@ -57,14 +54,15 @@ record Manifest(
       long sizeBytes,
       double seconds) {}
 
-  static Manifest read(Path directory) throws IOException {
-    Path file = directory.resolve(FILE_NAME);
-    if (!Files.isRegularFile(file)) {
+  static Manifest read(Target directory) throws IOException {
+    String file = directory.formatPath(FILE_NAME);
+    byte[] content = directory.readFile(FILE_NAME, MAX_FILE_BYTES);
+    if (content == null) {
       throw new CommandException(
           "%s is not a complete backup: it has no %s".formatted(directory, FILE_NAME));
     }
-    try (InputStream input = Files.newInputStream(file)) {
-      JsonNode tree = MAPPER.readTree(input.readNBytes(MAX_FILE_BYTES));
+    try {
+      JsonNode tree = MAPPER.readTree(content);
       JsonNode version = tree.path("format_version");
       if (!(tree instanceof ObjectNode object) || !version.isInt()) {
         throw new CommandException(file + " is damaged: it has no format_version");
@@ -88,14 +86,9 @@ record Manifest(
     }
   }
 
-  void write(Path directory) throws IOException {
+  void write(Target directory) throws IOException {
     ObjectNode tree = MAPPER.valueToTree(this);
-    Path temporaryFile = directory.resolve(FILE_NAME + ".partial");
-    Files.writeString(temporaryFile, tree.put(ID_FIELD, computeId()).toPrettyString() + "\n");
-    // The files that the manifest names must exist before it does.
-    DurableFiles.syncPath(directory);
-    DurableFiles.publishFile(temporaryFile, directory.resolve(FILE_NAME));
-    DurableFiles.syncPath(directory.resolve(".."));
+    directory.writeFile(FILE_NAME, tree.put(ID_FIELD, computeId()).toPrettyString() + "\n");
   }
 
   /** Returns a checksum of this manifest, and so of the whole backup. */
@@ -122,32 +115,30 @@ record Manifest(
   }
 
   /** Reads every file, and throws at the first damage. */
-  void verifyFiles(Path directory, PrintWriter progressOutput)
+  void verifyFiles(Target directory, PrintWriter progressOutput)
       throws IOException, InterruptedException {
     try (var progress = new Progress(progressOutput, "verify", files.size())) {
       ClusterConnection.runTasks(
           files.size(),
-          Math.min(8, Runtime.getRuntime().availableProcessors()),
+          READ_THREAD_COUNT,
           shard -> {
-            try (var reader = new PageFile.Reader(directory, shard, files.get(shard))) {
-              for (BackupPage page = reader.readPage(); page != null; page = reader.readPage()) {
-                progress.addPage(page);
-              }
-            }
+            PageFile.readPages(directory, shard, files.get(shard), progress::addPage);
             progress.finishShard();
             return shard;
           });
     }
   }
 
-  void printReport(OutputOptions output, String verb, long startNanos) {
+  void printSkippedValues(PrintWriter errors) {
     if (skippedValues != null) {
-      output
-          .getErr()
-          .printf(
-              "This backup omits %d lost values or log entries. skipped_values in its %s names their keys.%n",
-              skippedValues.count(), FILE_NAME);
+      errors.printf(
+          "This backup omits %d lost values or log entries. skipped_values in its %s names their keys.%n",
+          skippedValues.count(), FILE_NAME);
     }
+  }
+
+  void printReport(OutputOptions output, String verb, long startNanos) {
+    printSkippedValues(output.getErr());
     var report =
         new Report(
             computeId(),

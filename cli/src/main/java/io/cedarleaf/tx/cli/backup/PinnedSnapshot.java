@@ -31,7 +31,7 @@ final class PinnedSnapshot implements AutoCloseable {
 
   /** Receives pages in order, without their cursors. */
   interface PageConsumer {
-    void acceptPage(BackupPage page) throws IOException;
+    void acceptPage(BackupPage page) throws IOException, InterruptedException;
   }
 
   private final ClusterConnection connection;

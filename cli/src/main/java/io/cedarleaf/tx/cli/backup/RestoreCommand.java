@@ -11,9 +11,9 @@ import io.cedarleaf.tx.api.wire.MaintenanceValidator;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,44 +32,93 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private OutputOptions output;
 
-  @Parameters(paramLabel = "DIRECTORY", description = "The directory of the backup.")
-  private Path directory;
+  @Mixin private TargetOptions targetOptions;
+  @Mixin private RestorePointOptions pointOptions;
+
+  @Parameters(
+      paramLabel = "TARGET",
+      description = "The directory or s3://BUCKET/PREFIX of the backup.")
+  private String location;
 
   private String backupId = "";
+
+  private record Report(String backupId, String snapshot, String time, double seconds) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    Manifest manifest = Manifest.read(directory);
-    backupId = manifest.computeId();
+    Target target = targetOptions.openTarget(location);
+    RestorePoint requested = RestorePoint.selectPoint(target, pointOptions.timestamp);
     try (ClusterConnection connection = connectionOptions.connect()) {
       List<MaintenanceState> states = connection.describeShards();
-      checkEmpty(connection, states);
-      if (states.stream().allMatch(this::isFinished)) {
-        throw new CommandException(
-            "the cluster has already been restored from this backup, and was not changed; to restore again, create a new cluster");
+      try (RestorePoint point = findStartedPoint(target, requested, states)) {
+        restorePoint(connection, point, states);
+        printReport(point, startNanos);
       }
-      // A shard finishes only after all shards are loaded.
-      if (states.stream().noneMatch(this::isFinished)) {
-        manifest.verifyFiles(directory, output.getErr());
-        var begin =
-            RestoreRequest.newBuilder().setBeginSnapshot(Long.parseLong(manifest.snapshot()));
-        checkEmpty(connection, connection.broadcast(createRequest(begin)));
-        loadFiles(connection, manifest);
-        // mutation restore-delayed-retention: insert
-        // `connection.broadcast(MaintenanceRequest.newBuilder().setSetRetentionSeconds(manifest.retentionSeconds()));`
-      }
-      var finish =
-          RestoreFinish.newBuilder()
-              .setHorizon(connection.describeShards().getFirst().getOracleTimestamp())
-              .setOutcomeHorizonMillis(manifest.outcomeHorizonMillis())
-              .setRetentionSeconds(manifest.retentionSeconds());
-      connection
-          .broadcast(createRequest(RestoreRequest.newBuilder().setFinish(finish)))
-          .forEach(this::checkOwnership);
     }
-    manifest.printReport(output, "Restored", startNanos);
     return 0;
+  }
+
+  /** The newest time of an archive may have advanced since an interrupted run chose it. */
+  private RestorePoint findStartedPoint(
+      Target target, RestorePoint requested, List<MaintenanceState> states) throws IOException {
+    for (MaintenanceState state : states) {
+      Long timestamp = RestorePoint.parseTimestamp(state.getBackupId());
+      if (timestamp != null && pointOptions.timestamp == null && !requested.isFullBackup()) {
+        return RestorePoint.selectPoint(target, timestamp);
+      }
+    }
+    return requested;
+  }
+
+  private void printReport(RestorePoint point, long startNanos) {
+    if (point.isFullBackup()) {
+      point.manifest.printReport(output, "Restored", startNanos);
+      return;
+    }
+    point.manifest.printSkippedValues(output.getErr());
+    var report =
+        new Report(
+            backupId,
+            Long.toString(point.timestamp),
+            ArchiveContent.formatTime(point.timestamp),
+            (System.nanoTime() - startNanos) / 1e9);
+    output.printResult(
+        report,
+        String.format(
+            Locale.ROOT,
+            "Restored every commit up to %s in %.1f s",
+            report.time(),
+            report.seconds()));
+  }
+
+  private void restorePoint(
+      ClusterConnection connection, RestorePoint point, List<MaintenanceState> states)
+      throws IOException, InterruptedException {
+    Manifest manifest = point.manifest;
+    backupId = point.computeId();
+    checkEmpty(connection, states);
+    if (states.stream().allMatch(this::isFinished)) {
+      throw new CommandException(
+          "the cluster has already been restored from this backup, and was not changed; to restore again, create a new cluster");
+    }
+    // A shard finishes only after all shards are loaded.
+    if (states.stream().noneMatch(this::isFinished)) {
+      point.prepareContent(pointOptions.temporaryDirectory, null, output.getErr());
+      var begin = RestoreRequest.newBuilder().setBeginSnapshot(point.computeSnapshot());
+      checkEmpty(connection, connection.broadcast(createRequest(begin)));
+      loadFiles(connection, point);
+      // mutation restore-delayed-retention: insert
+      // `connection.broadcast(MaintenanceRequest.newBuilder().setSetRetentionSeconds(manifest.retentionSeconds()));`
+    }
+    var finish =
+        RestoreFinish.newBuilder()
+            .setHorizon(connection.describeShards().getFirst().getOracleTimestamp())
+            .setOutcomeHorizonMillis(manifest.outcomeHorizonMillis())
+            .setRetentionSeconds(manifest.retentionSeconds());
+    connection
+        .broadcast(createRequest(RestoreRequest.newBuilder().setFinish(finish)))
+        .forEach(this::checkOwnership);
   }
 
   private boolean isFinished(MaintenanceState state) {
@@ -104,16 +153,16 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void loadFiles(ClusterConnection connection, Manifest manifest)
+  private void loadFiles(ClusterConnection connection, RestorePoint point)
       throws IOException, InterruptedException {
-    try (var progress = new Progress(output.getErr(), "restore", manifest.files().size())) {
+    try (var progress = new Progress(output.getErr(), "restore", point.getShardCount())) {
       ClusterConnection.runTasks(
-          manifest.files().size(),
+          point.getShardCount(),
           connection.parallelism,
           index -> {
-            try (var reader = new PageFile.Reader(directory, index, manifest.files().get(index))) {
-              new FileLoader(connection).loadFile(reader, progress);
-            }
+            var loader = new FileLoader(connection, progress);
+            point.readShard(index, loader);
+            loader.flushBuffers();
             progress.finishShard();
             return index;
           });
@@ -125,38 +174,41 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Regroups one file's content by the shards of the new cluster. */
-  private final class FileLoader {
+  private final class FileLoader implements PinnedSnapshot.PageConsumer {
+    private final Progress progress;
     private final ClusterConnection connection;
     private final BackupPage.Builder[] buffers;
     private final int[] bufferBytes;
 
-    FileLoader(ClusterConnection connection) {
+    FileLoader(ClusterConnection connection, Progress progress) {
+      this.progress = progress;
       this.connection = connection;
       this.buffers = new BackupPage.Builder[connection.getShardCount()];
       this.bufferBytes = new int[buffers.length];
       Arrays.setAll(buffers, _ -> BackupPage.newBuilder());
     }
 
-    void loadFile(PageFile.Reader reader, Progress progress)
-        throws IOException, InterruptedException {
-      for (BackupPage page = reader.readPage(); page != null; page = reader.readPage()) {
-        for (KeyRecord keyRecord : page.getRecordsList()) {
-          int shard = connection.getShardMap().getShard(keyRecord.getKey().getPartition());
-          for (KeyRecord part : LogSplitter.splitRecord(keyRecord, LOAD_BYTES)) {
-            buffers[shard].addRecords(part);
-            flushIfFull(
-                shard,
-                part.getSerializedSize()
-                    + Math.toIntExact(MaintenanceValidator.measureEntryKeyBytes(part)));
-          }
+    @Override
+    public void acceptPage(BackupPage page) throws InterruptedException {
+      for (KeyRecord keyRecord : page.getRecordsList()) {
+        int shard = connection.getShardMap().getShard(keyRecord.getKey().getPartition());
+        for (KeyRecord part : LogSplitter.splitRecord(keyRecord, LOAD_BYTES)) {
+          buffers[shard].addRecords(part);
+          flushIfFull(
+              shard,
+              part.getSerializedSize()
+                  + Math.toIntExact(MaintenanceValidator.measureEntryKeyBytes(part)));
         }
-        for (StoredOutcome outcome : page.getOutcomesList()) {
-          int shard = connection.getShardMap().getHomeShard(outcome.getId());
-          buffers[shard].addOutcomes(outcome);
-          flushIfFull(shard, outcome.getSerializedSize());
-        }
-        progress.addPage(page);
       }
+      for (StoredOutcome outcome : page.getOutcomesList()) {
+        int shard = connection.getShardMap().getHomeShard(outcome.getId());
+        buffers[shard].addOutcomes(outcome);
+        flushIfFull(shard, outcome.getSerializedSize());
+      }
+      progress.addPage(page);
+    }
+
+    void flushBuffers() throws InterruptedException {
       for (int shard = 0; shard < buffers.length; shard++) {
         if (bufferBytes[shard] > 0) {
           flushBuffer(shard);

@@ -2,15 +2,19 @@ package io.cedarleaf.tx.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -51,6 +55,34 @@ final class BackupFixture {
             .setErr(new PrintWriter(errors))
             .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
     return new Result(exitCode, output.toString(), errors.toString());
+  }
+
+  /** Returns what a backup holds at timestamp, or else at its newest. */
+  static BackupPage readContent(Path backup, @Nullable Long timestamp, Path temporaryDirectory)
+      throws Exception {
+    var content = BackupPage.newBuilder();
+    try (var point = RestorePoint.selectPoint(new DirectoryTarget(backup), timestamp)) {
+      point.prepareContent(temporaryDirectory, null, new PrintWriter(Writer.nullWriter()));
+      for (int shard = 0; shard < point.getShardCount(); shard++) {
+        point.readShard(shard, page -> joinPage(content, page));
+      }
+    }
+    return content.build();
+  }
+
+  /** Adds page to content, and joins the parts of each log. */
+  private static void joinPage(BackupPage.Builder content, BackupPage page) {
+    content.addAllOutcomes(page.getOutcomesList());
+    for (KeyRecord part : page.getRecordsList()) {
+      int lastIndex = content.getRecordsCount() - 1;
+      if (lastIndex >= 0 && !content.getRecords(lastIndex).getCursor().isEmpty()) {
+        content.setRecords(
+            lastIndex,
+            part.toBuilder().mergeFrom(content.getRecords(lastIndex)).setCursor(part.getCursor()));
+      } else {
+        content.addRecords(part);
+      }
+    }
   }
 
   /** Runs a command against cluster, with JSON output. */

@@ -108,7 +108,7 @@ class BackupRestoreTest {
     JsonNode laterOutcome =
         runOn(target, "add", "after", "--delta", "1", "--id", "later-id").parseJson();
     assertThat(laterOutcome.get("commit_timestamp").asLong())
-        .isGreaterThan(Long.parseLong(Manifest.read(backup).snapshot()));
+        .isGreaterThan(Long.parseLong(Manifest.read(new DirectoryTarget(backup)).snapshot()));
     assertThat(runOn(target, "get", "after").parseJson().at("/records/0/value").asString())
         .isEqualTo("1");
   }
@@ -163,26 +163,8 @@ class BackupRestoreTest {
     return runOn(cluster, "get", "citation/0", "run").parseJson().at("/records/0/value").asLong(0);
   }
 
-  /** Returns the content, with the parts of each log joined. */
-  private static BackupPage readBackup(Path backup) throws IOException {
-    var content = BackupPage.newBuilder();
-    List<PageFile.Summary> files = Manifest.read(backup).files();
-    KeyRecord newerPart = KeyRecord.getDefaultInstance();
-    for (int shard = 0; shard < files.size(); shard++) {
-      try (var reader = new PageFile.Reader(backup, shard, files.get(shard))) {
-        for (BackupPage page = reader.readPage(); page != null; page = reader.readPage()) {
-          content.addAllOutcomes(page.getOutcomesList());
-          for (KeyRecord part : page.getRecordsList()) {
-            newerPart = part.toBuilder().mergeFrom(newerPart).clearCursor().build();
-            if (part.getCursor().isEmpty()) {
-              content.addRecords(newerPart);
-              newerPart = KeyRecord.getDefaultInstance();
-            }
-          }
-        }
-      }
-    }
-    return content.build();
+  private BackupPage readBackup(Path backup) throws Exception {
+    return BackupFixture.readContent(backup, null, directory);
   }
 
   /** A save is one note version, one add, one log entry and one outcome. Returns their number. */
@@ -237,7 +219,7 @@ class BackupRestoreTest {
 
   /** Leaves the cluster as a restore does that dies before its first load. */
   private static void beginRestore(LocalCluster cluster, Path backup) throws Exception {
-    Manifest manifest = Manifest.read(backup);
+    Manifest manifest = Manifest.read(new DirectoryTarget(backup));
     var begin =
         RestoreRequest.newBuilder()
             .setBackupId(manifest.computeId())

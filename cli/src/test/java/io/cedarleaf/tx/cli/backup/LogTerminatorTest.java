@@ -6,14 +6,13 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LogTerminatorTest {
   @Test
-  void countsEachLogOnceAlthoughItsLastPageIsLost() throws IOException {
+  void countsEachLogOnceAlthoughItsLastPageIsLost() throws Exception {
     var pages = new ArrayList<BackupPage>();
     var terminator = new LogTerminator(pages::add);
     for (String partition : List.of("a", "a", "b")) {

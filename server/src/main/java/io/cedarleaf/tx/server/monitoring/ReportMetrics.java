@@ -72,6 +72,14 @@ final class ReportMetrics {
               "clock_lag_seconds",
               "How far the timestamps of this oracle leader trail its wall clock",
               r -> r.getClockLagMillis() / 1e3),
+          new ReplicaGauge(
+              "feed_lag_seconds",
+              "Age of the oldest acknowledged position of a change feed",
+              r -> r.getFeedLagMillis() / 1e3),
+          new ReplicaGauge(
+              "expired_feeds",
+              "Change feeds that have expired and are not deleted",
+              ReplicaStatus::getExpiredFeedCount),
           new ReplicaGauge("staged_intents", "Staged intents", ReplicaStatus::getStagedIntentCount),
           new ReplicaGauge(
               "open_transactions",

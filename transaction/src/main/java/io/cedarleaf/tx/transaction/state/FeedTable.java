@@ -12,6 +12,8 @@ import io.cedarleaf.tx.transaction.proto.FeedAcknowledgment;
 import io.cedarleaf.tx.transaction.proto.FeedCommand;
 import io.cedarleaf.tx.transaction.proto.FeedRecord;
 import io.cedarleaf.tx.transaction.runtime.Protos;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,16 @@ public final class FeedTable {
   /** Returns a timestamp above which no change row exists. */
   public long getNewestChangeTimestamp() {
     return newestChangeTimestamp;
+  }
+
+  /** Returns the highest lag of an active feed at oracleTimestamp, or 0. */
+  public long computeMaxLagMillis(long oracleTimestamp) {
+    return (oracleTimestamp - limitHorizon(oracleTimestamp))
+        / Timestamps.toInterval(Duration.ofMillis(1));
+  }
+
+  public int countExpiredFeeds() {
+    return feedsByName.size() - listActiveFeeds().size();
   }
 
   boolean hasActiveFeed() {

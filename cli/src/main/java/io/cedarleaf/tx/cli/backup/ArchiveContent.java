@@ -1,0 +1,223 @@
+package io.cedarleaf.tx.cli.backup;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.cedarleaf.tx.api.CommitTimes;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.OutputOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** What an {@link Archive} can restore, by the names of its files alone. */
+final class ArchiveContent {
+  private static final Pattern CHANGE_PATTERN =
+      Pattern.compile(ChangeFile.DIRECTORY + "([0-8]\\d{18})-([0-8]\\d{18})(.*)");
+  private static final Pattern FULL_PATTERN =
+      Pattern.compile(Archive.FULL_DIRECTORY + "([0-8]\\d{18})/(.*)");
+
+  private record Interval(String start, String end, String startTimestamp, String endTimestamp) {}
+
+  private record Report(
+      List<Interval> restorableIntervals, int fullBackupCount, int changeFileCount) {}
+
+  private final Target target;
+  private final List<String> names;
+
+  /** Those of the complete full backups. */
+  private final NavigableSet<Long> snapshots = new TreeSet<>();
+
+  /** In the order of their starts. */
+  private final List<ChangeFile> changeFiles = new ArrayList<>();
+
+  /** From any timestamp in one of these ranges, the change files reach its upper end. */
+  private final RangeSet<Long> coverage = TreeRangeSet.create();
+
+  private final RangeSet<Long> markedGaps = TreeRangeSet.create();
+
+  /** names must be in order. */
+  ArchiveContent(Target target, List<String> names) {
+    this.target = target;
+    this.names = names;
+    for (String name : names) {
+      Matcher full = FULL_PATTERN.matcher(name);
+      Matcher change = CHANGE_PATTERN.matcher(name);
+      if (full.matches() && full.group(2).equals(Manifest.FILE_NAME)) {
+        snapshots.add(Long.parseLong(full.group(1)));
+      } else if (change.matches() && change.group(1).compareTo(change.group(2)) < 0) {
+        var file = new ChangeFile(Long.parseLong(change.group(1)), Long.parseLong(change.group(2)));
+        if (change.group(3).equals(ChangeFile.SUFFIX)) {
+          changeFiles.add(file);
+          coverage.add(Range.closed(file.start(), file.end()));
+        } else if (change.group(3).equals(Archive.GAP_SUFFIX)) {
+          markedGaps.add(Range.closed(file.start(), file.end()));
+        }
+      }
+    }
+  }
+
+  static String formatTime(long timestamp) {
+    return CommitTimes.toInstant(timestamp).toString();
+  }
+
+  NavigableSet<Long> getSnapshots() {
+    return snapshots;
+  }
+
+  List<ChangeFile> getChangeFiles() {
+    return changeFiles;
+  }
+
+  /** Returns the end of the newest change file, or 0. */
+  long getChangeEnd() {
+    return coverage.isEmpty() ? 0 : coverage.span().upperEndpoint();
+  }
+
+  /** Returns the highest timestamp that any file has reached, or 0. It need not be restorable. */
+  long getEnd() {
+    return Math.max(getChangeEnd(), snapshots.isEmpty() ? 0 : snapshots.last());
+  }
+
+  /** Returns the lowest timestamp from which the change files reach timestamp. */
+  long findCoverageStart(long timestamp) {
+    Range<Long> range = coverage.rangeContaining(timestamp);
+    return range == null ? timestamp : range.lowerEndpoint();
+  }
+
+  /** Returns closed ranges of timestamps, in order. */
+  List<Range<Long>> listRestorableIntervals() {
+    RangeSet<Long> intervals = TreeRangeSet.create();
+    snapshots.forEach(snapshot -> intervals.add(Range.closed(snapshot, findCoverageEnd(snapshot))));
+    return List.copyOf(intervals.asRanges());
+  }
+
+  /** Returns the snapshot of the full backup from which to restore timestamp, or throws. */
+  long selectSnapshot(long timestamp) {
+    Long snapshot = snapshots.floor(timestamp);
+    // mutation archive-coverage: replace condition with `snapshot != null`
+    if (snapshot != null && findCoverageEnd(snapshot) >= timestamp) {
+      return snapshot;
+    }
+    String cause =
+        snapshot == null || timestamp > getEnd()
+            ? ""
+            : ", because " + describeGap(findCoverageEnd(snapshot));
+    throw new CommandException(
+        "%s cannot restore %s%s. %s"
+            .formatted(
+                target,
+                timestamp == 0 ? "anything" : formatTime(timestamp),
+                cause,
+                describeIntervals()));
+  }
+
+  /** Returns files that hold every change above start up to end, in order. They may overlap. */
+  List<ChangeFile> selectChangeFiles(long start, long end) {
+    List<ChangeFile> selected = new ArrayList<>();
+    long covered = start;
+    for (ChangeFile file : changeFiles) {
+      if (covered < end && file.end() > covered) {
+        selected.add(file);
+        covered = file.end();
+      }
+    }
+    return selected;
+  }
+
+  /** Throws if the change files have a gap that the backup has not marked. */
+  void checkNoFileIsMissing() {
+    if (snapshots.isEmpty() || snapshots.first() >= getChangeEnd()) {
+      return;
+    }
+    for (Range<Long> gap :
+        coverage
+            .complement()
+            .subRangeSet(Range.closed(snapshots.first(), getChangeEnd()))
+            .asRanges()) {
+      if (!markedGaps.encloses(gap)) {
+        throw new CommandException(describeGap(gap.lowerEndpoint()));
+      }
+    }
+  }
+
+  /**
+   * Returns the files that no restore at or above timestamp needs, each manifest before its pages.
+   * That includes what interrupted writers have left.
+   */
+  List<String> listObsoleteFiles(long timestamp) {
+    if (snapshots.isEmpty()) {
+      return List.of();
+    }
+    long oldestSnapshot = Objects.requireNonNullElse(snapshots.floor(timestamp), snapshots.first());
+    return names.stream().filter(name -> isObsolete(name, oldestSnapshot)).toList();
+  }
+
+  /** Returns whether the newest timestamp of the archive is restorable. */
+  boolean printStatus(OutputOptions output) {
+    List<Range<Long>> intervals = listRestorableIntervals();
+    var report =
+        new Report(
+            intervals.stream()
+                .map(
+                    range ->
+                        new Interval(
+                            formatTime(range.lowerEndpoint()),
+                            formatTime(range.upperEndpoint()),
+                            range.lowerEndpoint().toString(),
+                            range.upperEndpoint().toString()))
+                .toList(),
+            snapshots.size(),
+            changeFiles.size());
+    output.printResult(report, describeIntervals());
+    return !intervals.isEmpty() && intervals.getLast().contains(getEnd());
+  }
+
+  private boolean isObsolete(String name, long oldestSnapshot) {
+    Matcher full = FULL_PATTERN.matcher(name);
+    if (full.matches()) {
+      long snapshot = Long.parseLong(full.group(1));
+      return snapshot < oldestSnapshot;
+    }
+    Matcher change = CHANGE_PATTERN.matcher(name);
+    // The newest file tells a restarted backup where to continue.
+    return change.matches()
+        && Long.parseLong(change.group(2)) < Math.min(oldestSnapshot, getChangeEnd());
+  }
+
+  private long findCoverageEnd(long timestamp) {
+    Range<Long> range = coverage.rangeContaining(timestamp);
+    return range == null ? timestamp : range.upperEndpoint();
+  }
+
+  private String describeGap(long start) {
+    if (markedGaps.contains(start + 1)) {
+      return "the backup's feed had expired after " + formatTime(start);
+    }
+    long end =
+        changeFiles.stream()
+            .mapToLong(ChangeFile::start)
+            .filter(next -> next > start)
+            .min()
+            .orElse(getEnd());
+    return "%s is missing, or several files within that range"
+        .formatted(target.formatPath(new ChangeFile(start, end).formatName()));
+  }
+
+  private String describeIntervals() {
+    return snapshots.isEmpty()
+        ? "No time is restorable, since no full backup is complete yet."
+        : listRestorableIntervals().stream()
+            .map(
+                range ->
+                    "from %s to %s"
+                        .formatted(
+                            formatTime(range.lowerEndpoint()), formatTime(range.upperEndpoint())))
+            .collect(Collectors.joining(", and ", "Restorable ", "."));
+  }
+}

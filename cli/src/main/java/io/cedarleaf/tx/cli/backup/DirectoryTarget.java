@@ -1,0 +1,129 @@
+package io.cedarleaf.tx.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cedarleaf.tx.storage.file.StrictFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** A target in the file system. An unpublished file's name ends with ".partial". */
+record DirectoryTarget(Path directory) implements Target {
+  @Override
+  public Target resolveDirectory(String name) {
+    return new DirectoryTarget(directory.resolve(name));
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    List<String> names = new ArrayList<>();
+    Files.walkFileTree(
+        directory,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            names.add(directory.relativize(file).toString());
+            return FileVisitResult.CONTINUE;
+          }
+
+          /** A running backup renames and deletes files meanwhile. */
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            return failure instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, failure);
+          }
+        });
+    Collections.sort(names);
+    return names;
+  }
+
+  @Override
+  public boolean isEmpty() throws IOException {
+    if (!StrictFiles.exists(directory)) {
+      return true;
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.findAny().isEmpty();
+    }
+  }
+
+  @Override
+  public InputStream openFile(String name) throws IOException {
+    return Files.newInputStream(directory.resolve(name));
+  }
+
+  @Override
+  public PendingFile createFile(String name) throws IOException {
+    Path file = directory.resolve(name).toAbsolutePath();
+    Path parent = requireNonNull(file.getParent());
+    createDirectory(parent);
+    Path temporaryFile = Path.of(file + "." + UUID.randomUUID() + ".partial");
+    OutputStream output = Files.newOutputStream(temporaryFile, StandardOpenOption.CREATE_NEW);
+    return new PendingFile() {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        output.write(bytes, offset, length);
+      }
+
+      @Override
+      void publishFile() throws IOException {
+        output.close();
+        DurableFiles.publishFile(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      }
+
+      @Override
+      public void close() throws IOException {
+        output.close();
+        Files.deleteIfExists(temporaryFile);
+      }
+    };
+  }
+
+  /** Also deletes the file's subdirectory once that is empty. */
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Path file = directory.resolve(name);
+    Files.deleteIfExists(file);
+    try {
+      if (name.contains("/")) {
+        Files.deleteIfExists(requireNonNull(file.getParent()));
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // It has other files.
+    }
+  }
+
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+
+  private static void createDirectory(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      Path parent = requireNonNull(path.getParent());
+      createDirectory(parent);
+      Files.createDirectories(path);
+      DurableFiles.syncPath(parent);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.cedarleaf.tx.cli.backup;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin for commands that read a continuous backup at one time. */
+final class RestorePointOptions {
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description =
+          "For a continuous backup: the last time to include, such as 2027-01-09T14:04:00Z, or a commit timestamp. Without an offset, the time is local. Default: the newest.")
+  @Nullable Long timestamp;
+
+  @Option(
+      names = "--temporary-directory",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:TMPDIR:-/tmp}",
+      description = "Holds a copy of the changes since the full backup before TIME.")
+  Path temporaryDirectory;
+}

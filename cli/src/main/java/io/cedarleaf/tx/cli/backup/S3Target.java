@@ -1,0 +1,223 @@
+package io.cedarleaf.tx.cli.backup;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.cedarleaf.tx.cli.common.CommandException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/**
+ * A target in an S3-compatible object store.
+ *
+ * @param prefix empty, or ending with a slash
+ */
+record S3Target(S3Client client, String bucket, String prefix) implements Target {
+  static final String SCHEME = "s3://";
+
+  /** An object has at most 10,000 parts, and so 156 GiB. */
+  private static final int PART_BYTES = 16 << 20;
+
+  /** Parses s3://BUCKET/PREFIX. */
+  static Target openTarget(String url, URI endpoint, String region) {
+    List<String> segments =
+        Splitter.on('/').omitEmptyStrings().splitToList(url.substring(SCHEME.length()));
+    if (segments.isEmpty()) {
+      throw new CommandException(
+          "\"%s\" names no bucket; expected s3://BUCKET/PREFIX".formatted(url));
+    }
+    S3Client client =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .endpointOverride(endpoint)
+            .region(Region.of(region))
+            .forcePathStyle(true)
+            .credentialsProvider(
+                AwsCredentialsProviderChain.of(
+                    SystemPropertyCredentialsProvider.create(),
+                    EnvironmentVariableCredentialsProvider.create(),
+                    ProfileCredentialsProvider.create()))
+            // The files have checksums of their own, and many stores lack the SDK's.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .build();
+    return new S3Target(
+        client,
+        segments.getFirst(),
+        segments.stream().skip(1).map(segment -> segment + "/").collect(Collectors.joining()));
+  }
+
+  @Override
+  public Target resolveDirectory(String name) {
+    return new S3Target(client, bucket, prefix + name + "/");
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    return callStore("", () -> streamNames().sorted().toList());
+  }
+
+  @Override
+  public boolean isEmpty() throws IOException {
+    return callStore("", () -> streamNames().findAny().isEmpty());
+  }
+
+  @Override
+  public InputStream openFile(String name) throws IOException {
+    return callStore(
+        name, () -> client.getObject(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  @Override
+  public PendingFile createFile(String name) {
+    return new Upload(name);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    callStore(
+        name, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  @Override
+  public String toString() {
+    return SCHEME + CharMatcher.is('/').trimTrailingFrom(bucket + "/" + prefix);
+  }
+
+  /** Omits the empty objects with which some tools mark a directory. */
+  private Stream<String> streamNames() {
+    return client
+        .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))
+        .contents()
+        .stream()
+        .filter(object -> !object.key().endsWith("/"))
+        .map(object -> object.key().substring(prefix.length()));
+  }
+
+  private <T> T callStore(String name, Supplier<T> call) throws IOException {
+    try {
+      return call.get();
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchFileException(formatPath(name));
+    } catch (SdkException | UncheckedIOException exception) {
+      throw new IOException(formatPath(name) + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Sends a small file in one request, and a larger one in parts as it is written. */
+  private final class Upload extends PendingFile {
+    private final String name;
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private final List<CompletedPart> parts = new ArrayList<>();
+
+    /** Null unless an upload in parts is unfinished. */
+    private @Nullable String uploadId;
+
+    Upload(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      // Some stores require parts of equal size.
+      for (int written = 0; written < length; ) {
+        if (buffer.size() == PART_BYTES) {
+          uploadPart();
+        }
+        int count = Math.min(length - written, PART_BYTES - buffer.size());
+        buffer.write(bytes, offset + written, count);
+        written += count;
+      }
+    }
+
+    @Override
+    void publishFile() throws IOException {
+      if (uploadId == null) {
+        callStore(
+            name,
+            () ->
+                client.putObject(request -> request.bucket(bucket).key(prefix + name), takeBody()));
+        return;
+      }
+      uploadPart();
+      callStore(
+          name,
+          () ->
+              client.completeMultipartUpload(
+                  request ->
+                      request
+                          .bucket(bucket)
+                          .key(prefix + name)
+                          .uploadId(uploadId)
+                          .multipartUpload(upload -> upload.parts(parts))));
+      uploadId = null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (uploadId != null) {
+        callStore(
+            name,
+            () ->
+                client.abortMultipartUpload(
+                    request -> request.bucket(bucket).key(prefix + name).uploadId(uploadId)));
+        uploadId = null;
+      }
+    }
+
+    private void uploadPart() throws IOException {
+      if (uploadId == null) {
+        uploadId =
+            callStore(
+                    name,
+                    () ->
+                        client.createMultipartUpload(
+                            request -> request.bucket(bucket).key(prefix + name)))
+                .uploadId();
+      }
+      int number = parts.size() + 1;
+      String tag =
+          callStore(
+                  name,
+                  () ->
+                      client.uploadPart(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .key(prefix + name)
+                                  .uploadId(uploadId)
+                                  .partNumber(number),
+                          takeBody()))
+              .eTag();
+      parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+    }
+
+    private RequestBody takeBody() {
+      RequestBody body = RequestBody.fromBytes(buffer.toByteArray());
+      buffer.reset();
+      return body;
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package io.cedarleaf.tx.cli.backup;
+
+import static io.cedarleaf.tx.cli.backup.BackupFixture.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CommitTimes;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.Change;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Reads an archive that the test writes, whose full backup is at timestamp 100. Needs no cluster.
+ */
+class ArchiveTest {
+  private static final Key COUNTER = Steps.key("p", "counter");
+  private static final Key LOG = Steps.key("p", "log");
+
+  @TempDir Path directory;
+  private Path path;
+  private Archive archive;
+
+  @BeforeEach
+  void createArchive() throws IOException {
+    path = directory.resolve("archive");
+    archive = Archive.openForWriting(new DirectoryTarget(path), "cluster");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "archive-overlap",
+      rule = "A restore skips the changes that its full backup or an earlier file has.")
+  void overlappingFilesCountEachChangeOnce() throws Exception {
+    writeFullBackup(createCounter(95, 1));
+    writeChanges(90, 120, createAdd(95), createAdd(110));
+    writeChanges(105, 140, createAdd(110), createAdd(130), createAdd(135));
+
+    assertThat(readRecords(130)).containsExactly(createCounter(130, 3));
+    assertThat(readRecords(100)).containsExactly(createCounter(95, 1));
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "archive-range-deletion",
+      rule = "A restore drops the changes that precede a range deletion of their key.")
+  void rangeDeletionRemovesOnlyEarlierWrites() throws Exception {
+    writeFullBackup(createCounter(95, 1));
+    FeedTransaction deletion =
+        createAdd(120).toBuilder()
+            .addChanges(0, ItemRange.ofPrefix("p", "c").createDeletion())
+            .build();
+    writeChanges(
+        100,
+        140,
+        createAdd(110),
+        deletion,
+        createTransaction(130, ItemRange.ofPrefix("p", "").createDeletion()));
+
+    assertThat(readRecords(125)).containsExactly(createCounter(120, 1));
+    assertThat(readRecords(130)).isEmpty();
+  }
+
+  @Test
+  void longLogPassesThroughInParts() throws Exception {
+    List<LogEntry> entries = LongStream.range(91, 111).mapToObj(ArchiveTest::createEntry).toList();
+    var log =
+        KeyRecord.newBuilder()
+            .setKey(LOG)
+            .setKind(RecordKind.LOG)
+            .setVersion(Versions.ofTimestamp(100));
+    writeFullBackup(
+        log.clone()
+            .addAllEntries(entries.subList(5, 10))
+            .setCursor(ByteString.copyFromUtf8("more"))
+            .build(),
+        log.clone().addAllEntries(entries.subList(0, 5)).build());
+    List<FeedTransaction> changes = new ArrayList<>();
+    for (LogEntry entry : entries.subList(10, 20)) {
+      changes.add(
+          createTransaction(
+              entry.getCommitTimestamp(),
+              Change.newBuilder()
+                  .setOperation(Operation.APPEND)
+                  .setKey(LOG)
+                  .setValue(entry.getValue())));
+    }
+    EntryPosition through = EntryPositions.of(entries.get(2));
+    changes.add(
+        createTransaction(
+            115, Change.newBuilder().setOperation(Operation.TRIM).setKey(LOG).setThrough(through)));
+    writeChanges(100, 120, changes.toArray(FeedTransaction[]::new));
+
+    assertThat(readRecords(120))
+        .containsExactly(
+            log.setVersion(Versions.ofTimestamp(115))
+                .addAllEntries(entries.subList(3, 20))
+                .setTrimmedThrough(through)
+                .build());
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "archive-coverage",
+      rule = "A restore needs every change from its full backup to its time.")
+  void missingFileIsRefusedByName() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 110);
+    writeChanges(10_000, 20_000, createAdd(15_000));
+    String missingName = new ChangeFile(110, 10_000).formatName();
+
+    runCommand("export", directory.resolve("out"), "--from", path)
+        .assertFailure(missingName + " is missing");
+    runCommand("backup", "--verify", path).assertFailure(missingName + " is missing");
+    assertThat(runCommand("backup", "--status", path).exitCode()).isOne();
+    assertThat(readRecords(110)).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "archive-file-hash",
+      rule = "A restore refuses a change file that is truncated or misplaced.")
+  void damagedFileIsRefusedByName() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 110, createAdd(105));
+    writeChanges(110, 120, createAdd(115));
+    Path file = path.resolve(new ChangeFile(100, 110).formatName());
+    byte[] original = Files.readAllBytes(file);
+    List<byte[]> variants = new ArrayList<>();
+    variants.add(Files.readAllBytes(path.resolve(new ChangeFile(110, 120).formatName())));
+    for (int index = 0; index < original.length; index++) {
+      variants.add(Arrays.copyOf(original, index));
+      variants.add(original.clone());
+      variants.getLast()[index] ^= 1;
+    }
+
+    for (byte[] damaged : variants) {
+      Files.write(file, damaged);
+      assertThatThrownBy(() -> new ChangeFile(100, 110).readTransactions(archive, _ -> {}))
+          .hasMessageContaining(file + " is damaged");
+    }
+    runCommand("backup", "--verify", path).assertFailure(file + " is damaged");
+    runCommand("export", directory.resolve("out"), "--from", path)
+        .assertFailure(file + " is damaged");
+    assertThat(directory).isDirectoryNotContaining(entry -> !entry.equals(path));
+  }
+
+  @Test
+  void keepsWhatTheOldestKeptTimeNeeds() {
+    List<String> old = List.of(new ChangeFile(90, 150).formatName(), formatManifestName(100));
+    List<String> kept =
+        List.of(
+            new ChangeFile(150, 250).formatName(),
+            new ChangeFile(250, 350).formatName(),
+            formatManifestName(200),
+            formatManifestName(300));
+    var content =
+        new ArchiveContent(
+            archive.target(), Stream.concat(old.stream(), kept.stream()).sorted().toList());
+
+    assertThat(content.listObsoleteFiles(299)).isEqualTo(old);
+    assertThat(content.listObsoleteFiles(199)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-09T14:04:00Z",
+        "2027-01-09 14:04z",
+        " 2027-01-09 14:04:00 UTC",
+        "2027-01-09T15:04+01:00",
+        "2027-01-09 09:04:00.000 -0500"
+      })
+  void parsesTimesAsPeopleTypeThem(String text) {
+    long timestamp = new TimeConverter().convert(text);
+
+    assertThat(CommitTimes.toInstant(timestamp)).isEqualTo("2027-01-09T14:04:00Z");
+    assertThat(CommitTimes.toInstant(timestamp + 1)).isEqualTo("2027-01-09T14:04:00.000001Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"yesterday", "2027-01-09", "1799503440", "2027-02-30T00:00Z", "9999-01-01T00:00Z"})
+  void refusesOtherTimes(String text) {
+    assertThatThrownBy(() -> new TimeConverter().convert(text)).hasMessageContaining(text);
+  }
+
+  private static String formatManifestName(long snapshot) {
+    return Archive.FULL_DIRECTORY + ChangeFile.formatTimestamp(snapshot) + "/" + Manifest.FILE_NAME;
+  }
+
+  private List<KeyRecord> readRecords(long timestamp) throws Exception {
+    return BackupFixture.readContent(path, timestamp, directory).getRecordsList();
+  }
+
+  private void writeFullBackup(KeyRecord... records) throws IOException {
+    Target target = archive.getFullBackup(100);
+    try (var writer = new PageFile.Writer(target, 0)) {
+      for (KeyRecord record : records) {
+        writer.writePage(BackupPage.newBuilder().addRecords(record).build());
+      }
+      new Manifest(
+              Manifest.FORMAT_VERSION,
+              "cluster",
+              "",
+              "100",
+              0,
+              0,
+              List.of(writer.finishFile()),
+              null)
+          .write(target);
+    }
+  }
+
+  private void writeChanges(long start, long end, FeedTransaction... transactions)
+      throws IOException {
+    try (var writer = new ChangeFile.Writer(archive, new ChangeFile(start, end))) {
+      writer.writeTransactions(List.of(transactions));
+      writer.publishFile();
+    }
+  }
+
+  private static KeyRecord createCounter(long version, long total) {
+    return KeyRecord.newBuilder()
+        .setKey(COUNTER)
+        .setKind(RecordKind.COUNTER)
+        .setVersion(Versions.ofTimestamp(version))
+        .setCounter(total)
+        .build();
+  }
+
+  private static LogEntry createEntry(long timestamp) {
+    return LogEntry.newBuilder()
+        .setCommitTimestamp(timestamp)
+        .setTransactionId(TransactionIds.createId(0, timestamp))
+        .setValue(ByteString.copyFromUtf8(Long.toString(timestamp).repeat(40_000)))
+        .build();
+  }
+
+  private static FeedTransaction createAdd(long timestamp) {
+    return createTransaction(
+        timestamp, Change.newBuilder().setOperation(Operation.ADD).setKey(COUNTER).setDelta(1));
+  }
+
+  private static FeedTransaction createTransaction(long timestamp, Change.Builder change) {
+    return FeedTransaction.newBuilder()
+        .setId(TransactionIds.createId(0, timestamp))
+        .setCommitTimestamp(timestamp)
+        .addChanges(change)
+        .build();
+  }
+}

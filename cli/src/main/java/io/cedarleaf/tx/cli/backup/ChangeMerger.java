@@ -195,7 +195,10 @@ final class ChangeMerger implements PinnedSnapshot.PageConsumer, AutoCloseable {
         return;
       }
       switch (change.getOperation()) {
-        case PUT -> setKind(RecordKind.VALUE, timestamp).setValue(change.getValue());
+        case PUT ->
+            setKind(RecordKind.VALUE, timestamp)
+                .setValue(change.getValue())
+                .setExpiresAt(change.getExpiresAt());
         case DELETE -> {}
         case ADD ->
             setKind(RecordKind.COUNTER, timestamp)

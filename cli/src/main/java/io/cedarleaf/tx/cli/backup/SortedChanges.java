@@ -32,6 +32,7 @@ import org.rocksdb.WriteOptions;
  * Sorts changes in temporary files, into the order of a full backup: by shard and key, and each
  * key's newest change first. Thread-safe.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer owns its whole array.
 final class SortedChanges implements AutoCloseable {
   /** The sections of one shard. */
   enum Section {

@@ -12,6 +12,7 @@ import com.google.common.collect.Range;
 import com.google.common.io.Resources;
 import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
@@ -83,7 +84,7 @@ class ContinuousBackupTest {
     source.kill();
     runCommand("backup", "--verify", "--json", getArchivePath()).parseJson();
     List<Range<Long>> intervals = listContent().listRestorableIntervals();
-    
+
     assertThat(listContent().getSnapshots()).hasSizeGreaterThan(1);
 
     Map<TransactionId, Call> commitCalls = new HashMap<>();
@@ -95,13 +96,14 @@ class ContinuousBackupTest {
             .max()
             .orElseThrow();
     assertThat(intervals.getFirst().contains(lastCommit)).as("%s", intervals).isTrue();
-for (int index = 0; index < TIME_COUNT; index++) {
+    for (int index = 0; index < TIME_COUNT; index++) {
       long timestamp = random.nextLong(intervals.getFirst().lowerEndpoint(), lastCommit);
       BackupPage content = BackupFixture.readContent(getArchivePath(), timestamp, directory);
       recordRead(content, keys, timestamp);
       assertThat(
               content.getOutcomesList().stream()
-                  .filter(outcome -> !outcome.hasAbort())
+                  .filter(
+                      outcome -> !outcome.hasAbort() && !TransactionIds.isExpiryId(outcome.getId()))
                   .map(StoredOutcome::getId)
                   .collect(Collectors.toSet()))
           .isEqualTo(
@@ -226,8 +228,11 @@ for (int index = 0; index < TIME_COUNT; index++) {
         .containsAll(content.getOutcomesList().stream().map(StoredOutcome::getId).toList());
   }
 
+  /** The restored cluster deletes the values whose TTL has passed. */
   private static Set<KeyRecord> listPermanentRecords(BackupPage content) {
-    return Set.copyOf(content.getRecordsList());
+    return content.getRecordsList().stream()
+        .filter(record -> record.getExpiresAt() == 0)
+        .collect(Collectors.toSet());
   }
 
   /** Adds content to the history, as one read of every key. */

@@ -153,7 +153,10 @@ final class ContinuousBackup {
     if (restorableEnd != 0 && restorableEnd < start) {
       archive
           .target()
-          .writeFile(new ChangeFile(/* start= */ restorableEnd, /* end= */ start).formatStem() + Archive.GAP_SUFFIX, "");
+          .writeFile(
+              new ChangeFile(/* start= */ restorableEnd, /* end= */ start).formatStem()
+                  + Archive.GAP_SUFFIX,
+              "");
       printMessage(
           "The changes after %s were not retained. Times are restorable again from the next full backup"
               .formatted(ArchiveContent.formatTime(restorableEnd)));

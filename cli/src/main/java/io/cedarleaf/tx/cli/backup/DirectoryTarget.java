@@ -44,7 +44,7 @@ record DirectoryTarget(Path directory) implements Target {
             return FileVisitResult.CONTINUE;
           }
 
-          /** A running backup renames and deletes files meanwhile. */
+          // A running backup renames and deletes files meanwhile.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException failure)
               throws IOException {

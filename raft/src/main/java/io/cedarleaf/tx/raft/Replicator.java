@@ -337,7 +337,8 @@ final class Replicator {
             .round(round)
             .epoch(epoch)
             .entriesCount(requestEntries.size());
-    for (LogEntry entry : requestEntries) {
+    for (int position = 0; position < requestEntries.size(); position++) {
+      LogEntry entry = requestEntries.get(position);
       if (entry.getIndex() <= highestSentIndex) {
         // The peer would drop each retransmission of an entry that is altered in this log.
         // mutation raft-entry-checksum-resent: delete statement

@@ -57,13 +57,13 @@ public final class FrameChecksums {
 
   /** Verifies a complete frame, and reverts {@link #addChecksums} in place. */
   public void removeChecksums(ByteBuf frame) throws IOException {
-    verifyArrivedRecords(frame);
+    ByteBuffer bytes = getBytes(frame);
+    verifyRecords(bytes);
     if (verifiedOffset != frame.writerIndex()) {
       throw new ChecksumException(
           "a frame of sizeBytes=%d does not end with a checksum".formatted(frame.writerIndex()));
     }
     verifiedOffset = HEADER_BYTES;
-    ByteBuffer bytes = getBytes(frame);
     int targetOffset = HEADER_BYTES;
     for (int offset = HEADER_BYTES; offset < bytes.capacity(); ) {
       int recordBytes = (int) getRecordBytes(bytes, offset) - CHECKSUM_BYTES;
@@ -79,7 +79,10 @@ public final class FrameChecksums {
 
   /** Verifies the records of frame that have become complete since the last call. */
   void verifyArrivedRecords(ByteBuf frame) throws ChecksumException {
-    ByteBuffer bytes = getBytes(frame);
+    verifyRecords(getBytes(frame));
+  }
+
+  private void verifyRecords(ByteBuffer bytes) throws ChecksumException {
     while (bytes.capacity() - verifiedOffset >= RECORD_HEADER_BYTES) {
       int length = bytes.getInt(verifiedOffset + RECORD_LENGTH_OFFSET);
       long endOffset = verifiedOffset + getRecordBytes(bytes, verifiedOffset);
@@ -114,7 +117,7 @@ public final class FrameChecksums {
 
   /** Returns a view that shares the content of frame, and whose capacity is its writer index. */
   private static ByteBuffer getBytes(ByteBuf frame) {
-    return frame.nioBuffer(0, frame.writerIndex()).slice();
+    return frame.internalNioBuffer(0, frame.writerIndex()).slice();
   }
 
   private static long getRecordBytes(ByteBuffer frame, int recordOffset) {

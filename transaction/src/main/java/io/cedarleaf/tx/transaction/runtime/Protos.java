@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -15,6 +16,9 @@ import org.agrona.DirectBuffer;
 
 /** Parses stored messages. */
 public final class Protos {
+  /** A larger value bypasses the buffer. */
+  private static final int CHECKSUM_BUFFER_BYTES = 128;
+
   private Protos() {}
 
   public static ByteString copyBytes(DirectBuffer buffer, int offset, int length) {
@@ -51,7 +55,9 @@ public final class Protos {
   /** Returns the CRC-32C of request without its timeout, which each send changes. */
   public static int computeChecksum(Request request) {
     try (var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C())) {
-      request.toBuilder().clearTimeoutMillis().build().writeTo(output);
+      var encoder = CodedOutputStream.newInstance(output, CHECKSUM_BUFFER_BYTES);
+      request.toBuilder().clearTimeoutMillis().build().writeTo(encoder);
+      encoder.flush();
       return (int) output.getChecksum().getValue();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

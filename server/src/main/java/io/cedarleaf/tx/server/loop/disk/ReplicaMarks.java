@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop.disk;
 
+import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
@@ -91,6 +92,8 @@ public final class ReplicaMarks {
     backgroundTasks = new BackgroundTasks(context);
     writer = new WorkerGroup(backgroundTasks, 1);
     fileNames = new HashSet<>(directory.listFiles());
+    // This loop would not see their removal, and would search its marks in every tick.
+    fileNames.removeIf(this::isSiblingMark);
     catchUpPrefix = "loop-%d.catch-up-".formatted(context.getIdentity().loopIndex());
     for (String name : Sets.filter(fileNames, each -> each.startsWith(catchUpPrefix))) {
       Long markedBytes = Longs.tryParse(name.substring(catchUpPrefix.length()));
@@ -313,6 +316,11 @@ public final class ReplicaMarks {
   /** Waits for a running write. */
   void close() {
     backgroundTasks.close();
+  }
+
+  private boolean isSiblingMark(String name) {
+    Integer group = Ints.tryParse(name.substring(0, Math.max(0, name.indexOf('.'))));
+    return group != null && !context.getIdentity().ownsGroup(group);
   }
 
   private static String formatName(int group, Kind kind) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop.replica;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Verify.verifyNotNull;
 
 import com.google.common.collect.Iterables;
@@ -542,7 +543,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
       if (next == null || (next.hasData() && !intentAccount.prepareEntry(next.getBody()))) {
         break;
       }
-      LogEntry entry = verifyNotNull(raft.pollCommittedEntry());
+      LogEntry entry = requireNonNull(raft.pollCommittedEntry());
       if (entry.hasData()) {
         long logPosition = disk.getLog().findDataPosition(group, entry.getIndex(), entry.getTerm());
         stateMachine.applyEntry(

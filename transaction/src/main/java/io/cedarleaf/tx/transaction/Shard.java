@@ -257,8 +257,7 @@ final class Shard implements GroupReplica {
     }
   }
 
-  @Override
-  public void finishTurn() {
+  void finishTurn() {
     if (leader != null) {
       leader.finishTurn();
     }

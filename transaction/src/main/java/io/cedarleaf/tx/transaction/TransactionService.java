@@ -221,9 +221,19 @@ public final class TransactionService {
       context.runDeferredTasks();
       gateway.finishTurn();
       context.runDeferredTasks();
-      replicas.values().forEach(GroupReplica::finishTurn);
+      finishShardTurns();
       timestampClient.finishTurn();
     } while (context.hasDeferredTasks());
+  }
+
+  private void finishShardTurns() {
+    BitSet shards = context.unfinishedShards;
+    for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+      shards.clear(shard);
+      if (replicas.get(shard) instanceof Shard replica) {
+        replica.finishTurn();
+      }
+    }
   }
 
   /** Adds this loop's counts of protocol events to counts. */

@@ -117,6 +117,7 @@ public final class KeyCache {
     if (--state.referenceCount == 0 && !state.isQueuedForEviction) {
       state.isQueuedForEviction = true;
       releasedKeys.add(state);
+      leadership.requestTurnEnd();
     }
   }
 

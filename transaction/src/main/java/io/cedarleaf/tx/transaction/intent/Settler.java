@@ -91,7 +91,7 @@ public final class Settler {
               .wrap(reply.getBuffer(), reply.getBodyOffset(), SettledReplyDecoder.BLOCK_LENGTH, 0)
               .results();
       if (!waitingIntents.isEmpty()) {
-        dueQueues.add(this);
+        addDueQueue(this);
       }
       for (Intent intent : askedIntents) {
         // mutation transaction-answer-names-intent: replace statement with `Intent current =
@@ -193,9 +193,14 @@ public final class Settler {
   private void enqueueIntent(Intent intent) {
     HomeQueue queue = queuesByHome.computeIfAbsent(intent.homeShard, queueFactory);
     if (queue.waitingIntents.isEmpty() && !queue.isPending()) {
-      dueQueues.add(queue);
+      addDueQueue(queue);
     }
     queue.waitingIntents.add(intent);
+  }
+
+  private void addDueQueue(HomeQueue queue) {
+    dueQueues.add(queue);
+    leadership.requestTurnEnd();
   }
 
   public void tick() {

@@ -63,6 +63,7 @@ public final class Reader {
       queues.put(key, queue);
     }
     queue.addRead(read);
+    leadership.requestTurnEnd();
     if (read.allowsStale()) {
       long deadlineNanos = leadership.context.getDeadlineNanos(STALE_DELAY_MILLIS);
       staleWaits
@@ -75,6 +76,7 @@ public final class Reader {
   public void finishTurn() {
     if (!queues.isEmpty()) {
       queues.values().forEach(ReadQueue::releaseReads);
+      leadership.requestTurnEnd();
     }
   }
 

@@ -11,8 +11,6 @@ public interface GroupReplica extends GroupStateMachine {
 
   void tick();
 
-  void finishTurn();
-
   /** Called when the loop has a newer map. */
   default void followMap() {}
 

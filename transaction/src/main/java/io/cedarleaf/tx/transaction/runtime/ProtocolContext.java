@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import java.util.BitSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -29,6 +30,9 @@ final class ProtocolContext {
   public ClusterMap map;
 
   public final ShardMap shardMap;
+
+  /** The shards whose leaders have work for the end of the turn. */
+  public final BitSet unfinishedShards = new BitSet();
 
   private final long[] eventCounts = new long[Event.values().length];
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();

@@ -68,7 +68,7 @@ public final class Leadership {
     this.log = log;
     this.store = store;
     this.state = state;
-    this.recentWrites = new RecentWrites(context);
+    this.recentWrites = new RecentWrites(this);
     this.proposals = new ProposalQueue(log);
     this.reservations = new MemoryReservation.Group(context.environment.getMemoryBudget());
     this.stagingAdmission = new StagingAdmission(context, reservations);
@@ -88,6 +88,11 @@ public final class Leadership {
     // mutation memory-leadership-reservations: delete statement
     reservations.close();
     headLoads.releaseAll();
+  }
+
+  /** Ensures that the next end of a turn visits this leader, which is otherwise skipped. */
+  public void requestTurnEnd() {
+    context.unfinishedShards.set(shard);
   }
 
   /** Returns a bound on every timestamp read or committed here. New writes commit above it. */

@@ -25,6 +25,7 @@ public final class RecentWrites {
 
   private record Poll(Responder responder, long writeCount, long deadlineNanos) {}
 
+  private final Leadership leadership;
   private final ProtocolContext context;
   private final ArrayDeque<Poll> heldPolls = new ArrayDeque<>();
 
@@ -35,13 +36,15 @@ public final class RecentWrites {
   private long writeCount;
   private long idleDeadlineNanos;
 
-  RecentWrites(ProtocolContext context) {
-    this.context = context;
+  RecentWrites(Leadership leadership) {
+    this.leadership = leadership;
+    this.context = leadership.context;
   }
 
   public void recordWrite(EncodedKey key) {
     if (partitionHashes != null) {
       partitionHashes[(int) (writeCount++ % CAPACITY)] = key.getPartitionHash();
+      leadership.requestTurnEnd();
     }
   }
 

@@ -305,9 +305,6 @@ public final class Oracle implements GroupReplica {
     }
   }
 
-  @Override
-  public void finishTurn() {}
-
   private boolean needsCeiling() {
     return leading
         && !ceilingProposed

@@ -182,6 +182,11 @@ public final class RecordIndex {
   public void putLogEntry(
       EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value) {
     IndexEntry entry = findEntryForUpdate(key);
+    // Only then does followsLogEntry read the block.
+    if (entry != null && timestamp == entry.getVersion() && hasAlteredBlock(entry)) {
+      discardAlteredIndex();
+      return;
+    }
     if (entry == null) {
       // mutation index-late-append: replace condition with `true`
       if (timestamp > maxMissingVersion) {
@@ -215,6 +220,7 @@ public final class RecordIndex {
   /** Adds the result of a load. findHead must return null for key. */
   public void addHead(EncodedKey key, Head head) {
     digest.computeDigest(key);
+    verifyPreviousVersion();
     IndexEntry entry = addEntry();
     entry.resetRecord(head.kind(), head.version());
     entry.setCounter(head.total(), head.unfoldedCount());
@@ -248,7 +254,7 @@ public final class RecordIndex {
     }
     if (entry.getVersion() > snapshot) {
       entry = selectPreviousVersion();
-      if (!entry.matchesDigest(digest) || entry.getVersion() > snapshot) {
+      if (!verifyPreviousVersion() || !entry.matchesDigest(digest) || entry.getVersion() > snapshot) {
         return null;
       }
     }
@@ -273,6 +279,10 @@ public final class RecordIndex {
       return isCached;
     }
     if (!entry.hasBlock()) {
+      return false;
+    }
+    if (hasAlteredBlock(entry)) {
+      discardAlteredIndex();
       return false;
     }
     DirectBuffer chunk = arena.getChunk(entry.getContent());
@@ -313,19 +323,25 @@ public final class RecordIndex {
         : null;
   }
 
-  /** Also sets digest, which the other private methods use, and verifies both versions. */
+  /** Also sets digest, which the other private methods use. Does not verify the content. */
   private @Nullable IndexEntry findEntry(EncodedKey key) {
     digest.computeDigest(key);
     IndexEntry entry = entries.findEntry(digest);
-    IndexEntry previous = selectPreviousVersion();
-    if (entries.hasAlteredEntry()
-        || (entry != null && hasAlteredBlock(entry))
-        || !previous.isIntact()
-        || (previous.matchesDigest(digest) && hasAlteredBlock(previous))) {
+    if (entries.hasAlteredEntry()) {
       discardAlteredIndex();
       return null;
     }
     return entry;
+  }
+
+  /** Must precede each use of the previous version. Returns false if it has cleared the index. */
+  private boolean verifyPreviousVersion() {
+    // mutation storage-index-previous-checksum: replace condition with `true`
+    if (selectPreviousVersion().isIntact()) {
+      return true;
+    }
+    discardAlteredIndex();
+    return false;
   }
 
   private boolean hasAlteredBlock(IndexEntry entry) {
@@ -348,6 +364,9 @@ public final class RecordIndex {
   /** Returns null if the state that an add or append would change is unknown. */
   private @Nullable IndexEntry findEntryForUpdate(EncodedKey key) {
     IndexEntry entry = findEntry(key);
+    if (!verifyPreviousVersion()) {
+      return null;
+    }
     return entry == null && complete ? addEntry() : entry;
   }
 

@@ -28,6 +28,9 @@ class AlteredIndexTest {
   @ValueSource(
       strings = {"entries.directory.words", "previousVersions", "arena.chunks", "valueCache.ring"})
   @DetectsMutation(
+      name = "storage-index-previous-checksum",
+      rule = "An altered previous version in the record index is not served.")
+  @DetectsMutation(
       name = "storage-index-entry-checksum",
       rule = "An altered entry of the record index is not served.")
   @DetectsMutation(

@@ -10,6 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class EntryPool {
   static final int MAX_FREE_ENTRY_COUNT = 1_024;
 
+  final EntryChecksum entryChecksum = new EntryChecksum();
   private final BufferPool buffers;
   private final ArrayDeque<LogEntry> freeEntries = new ArrayDeque<>();
 

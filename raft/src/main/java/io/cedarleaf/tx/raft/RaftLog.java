@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class RaftLog {
   private final RunList<Long> terms = new RunList<>();
   private final RunList<Membership> memberships = new RunList<>();
-  private final EntryChecksum entryChecksum = new EntryChecksum();
   private final EntryPool pool;
   private final EntryCache cache;
   private final WriteQueue writes;
@@ -163,7 +162,7 @@ final class RaftLog {
   }
 
   int computeChecksum(long index, long term, EntryKind kind, DirectBuffer body) {
-    return entryChecksum.computeChecksum(index, term, kind, body);
+    return pool.entryChecksum.computeChecksum(index, term, kind, body);
   }
 
   /** Throws IllegalStateException if a memory error has altered entry since its checksum. */

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.raft;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,24 +12,30 @@ final class RunList<T> {
 
   private final List<Run<T>> runs = new ArrayList<>();
 
+  /** Answers nearly every query, without the list's two cache misses. Null if runs is empty. */
+  private @Nullable Run<T> lastRun;
+
   Run<T> getLastRun() {
-    return runs.getLast();
+    return requireNonNull(lastRun);
   }
 
   /** Returns the run that contains index, which must exist. */
   Run<T> getRunAt(long index) {
-    return runs.get(countRunsThrough(index) - 1);
+    Run<T> last = getLastRun();
+    return index >= last.firstIndex() ? last : runs.get(countRunsThrough(index) - 1);
   }
 
   void putRun(long firstIndex, T value) {
     int position = countRunsThrough(firstIndex - 1);
     runs.subList(position, countRunsThrough(firstIndex)).clear();
     runs.add(position, new Run<>(firstIndex, value));
+    lastRun = runs.getLast();
   }
 
   /** Removes the runs that start at or above index. */
   void removeRunsFrom(long index) {
     runs.subList(countRunsThrough(index - 1), runs.size()).clear();
+    lastRun = runs.isEmpty() ? null : runs.getLast();
   }
 
   /** Removes the runs that end below index. */
@@ -37,6 +45,7 @@ final class RunList<T> {
 
   void clear() {
     runs.clear();
+    lastRun = null;
   }
 
   private int countRunsThrough(long index) {

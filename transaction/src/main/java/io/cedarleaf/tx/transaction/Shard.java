@@ -214,7 +214,7 @@ final class Shard implements GroupReplica {
 
   @Override
   public long getTerm() {
-    return log.getTerm();
+    return leader == null ? log.getTerm() : leader.getTerm();
   }
 
   @Override

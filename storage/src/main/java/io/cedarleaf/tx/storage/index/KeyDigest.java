@@ -10,12 +10,19 @@ import org.agrona.ExpandableArrayBuffer;
 final class KeyDigest {
   private static final int DIGEST_BYTES = 32;
 
-  private final MessageDigest digester = Checksums.createSha256();
-  private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+  /** One for all shards of a loop stays in the processor's cache. */
+  private static final ThreadLocal<Hasher> HASHERS =
+      ThreadLocal.withInitial(() -> new Hasher(Checksums.createSha256(), new ExpandableArrayBuffer()));
+
+  private record Hasher(MessageDigest digester, ExpandableArrayBuffer bytes) {}
+
   private long high;
   private long low;
 
   void computeDigest(EncodedKey key) {
+    Hasher hasher = HASHERS.get();
+    MessageDigest digester = hasher.digester;
+    ExpandableArrayBuffer bytes = hasher.bytes;
     bytes.putBytes(0, key.getBuffer(), key.getOffset(), key.getLength());
     digester.update(bytes.byteArray(), 0, key.getLength());
     try {

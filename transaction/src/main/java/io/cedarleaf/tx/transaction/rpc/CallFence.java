@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.rpc;
 
+import org.agrona.collections.Long2LongHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -27,7 +28,12 @@ final class CallFence {
   /** Every call of a source up to this ID counts as fenced, which costs it only a redirect. */
   private final Map<Source, Long> highestEvictedIds = new HashMap<>();
 
+  /** By the high half of a call ID. Spares later calls the search, for which they would allocate. */
+  private final Long2LongHashMap highestIds = new Long2LongHashMap(Long.MIN_VALUE);
+
   void addCall(Responder call) {
+    long callId = call.callId();
+    highestIds.put(callId >> 32, Math.max(Math.max(callId, Long.MIN_VALUE + 1), highestIds.get(callId >> 32)));
     if (calls.add(FencedCall.of(call)) && calls.size() > MAX_CALL_COUNT) {
       FencedCall evicted = calls.removeFirst();
       highestEvictedIds.merge(evicted.source, evicted.callId, Math::max);
@@ -35,7 +41,7 @@ final class CallFence {
   }
 
   boolean containsCall(Responder call) {
-    if (calls.isEmpty()) {
+    if (call.callId() > highestIds.get(call.callId() >> 32)) {
       return false;
     }
     FencedCall key = FencedCall.of(call);

@@ -1,9 +1,10 @@
 package io.cedarleaf.tx.raft;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A value for each log index, stored once for each run of indexes. Searches from the newest. */
 final class RunList<T> {

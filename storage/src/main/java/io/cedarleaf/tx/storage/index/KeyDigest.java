@@ -12,7 +12,8 @@ final class KeyDigest {
 
   /** One for all shards of a loop stays in the processor's cache. */
   private static final ThreadLocal<Hasher> HASHERS =
-      ThreadLocal.withInitial(() -> new Hasher(Checksums.createSha256(), new ExpandableArrayBuffer()));
+      ThreadLocal.withInitial(
+          () -> new Hasher(Checksums.createSha256(), new ExpandableArrayBuffer()));
 
   private record Hasher(MessageDigest digester, ExpandableArrayBuffer bytes) {}
 

@@ -254,7 +254,9 @@ public final class RecordIndex {
     }
     if (entry.getVersion() > snapshot) {
       entry = selectPreviousVersion();
-      if (!verifyPreviousVersion() || !entry.matchesDigest(digest) || entry.getVersion() > snapshot) {
+      if (!verifyPreviousVersion()
+          || !entry.matchesDigest(digest)
+          || entry.getVersion() > snapshot) {
         return null;
       }
     }

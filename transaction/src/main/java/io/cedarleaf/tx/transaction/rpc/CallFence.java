@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.transaction.rpc;
 
-import org.agrona.collections.Long2LongHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The sends of commit and staging calls that one loop has refused or redirected. Their callers may
@@ -28,12 +28,15 @@ final class CallFence {
   /** Every call of a source up to this ID counts as fenced, which costs it only a redirect. */
   private final Map<Source, Long> highestEvictedIds = new HashMap<>();
 
-  /** By the high half of a call ID. Spares later calls the search, for which they would allocate. */
+  /**
+   * By the high half of a call ID. Spares later calls the search, for which they would allocate.
+   */
   private final Long2LongHashMap highestIds = new Long2LongHashMap(Long.MIN_VALUE);
 
   void addCall(Responder call) {
     long callId = call.callId();
-    highestIds.put(callId >> 32, Math.max(Math.max(callId, Long.MIN_VALUE + 1), highestIds.get(callId >> 32)));
+    highestIds.put(
+        callId >> 32, Math.max(Math.max(callId, Long.MIN_VALUE + 1), highestIds.get(callId >> 32)));
     if (calls.add(FencedCall.of(call)) && calls.size() > MAX_CALL_COUNT) {
       FencedCall evicted = calls.removeFirst();
       highestEvictedIds.merge(evicted.source, evicted.callId, Math::max);

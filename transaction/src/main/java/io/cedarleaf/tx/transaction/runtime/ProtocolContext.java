@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction.runtime;
 
-import java.util.BitSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -9,6 +8,7 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Map;
 
 /** What all protocol objects of one event loop share. */

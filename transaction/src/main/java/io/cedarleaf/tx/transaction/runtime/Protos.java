@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.transaction.runtime;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;

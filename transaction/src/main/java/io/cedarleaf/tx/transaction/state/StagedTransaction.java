@@ -41,8 +41,8 @@ public final class StagedTransaction {
 
   private static final byte[] NO_STEPS = {};
 
-  private final long idHigh;
-  private final long idLow;
+  final long idHigh;
+  final long idLow;
   private final long deadline;
 
   /**

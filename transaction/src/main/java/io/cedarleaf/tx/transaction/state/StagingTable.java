@@ -6,6 +6,7 @@ import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.Protos;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,13 @@ public final class StagingTable {
   /** Of the steps without their content. */
   public static final long MAX_SERIALIZED_BYTES = 48 << 20;
 
+  private static final int FILTER_BITS = 10;
+
   private final CheckpointTable<StagedTransaction> rows;
+
+  /** The number of rows by the hash of their ID. Nearly every search is for an absent one. */
+  private final int[] rowCounts = new int[1 << FILTER_BITS];
+
   private long serializedBytes;
   private long memoryBytes;
   private long maxRowChargeBytes = Long.MAX_VALUE;
@@ -32,7 +39,7 @@ public final class StagingTable {
   }
 
   public @Nullable StagedTransaction get(long idHigh, long idLow) {
-    return rows.get(idHigh, idLow);
+    return rowCounts[hashId(idHigh, idLow)] == 0 ? null : rows.get(idHigh, idLow);
   }
 
   public @Nullable StagedTransaction get(TransactionId id) {
@@ -102,14 +109,20 @@ public final class StagingTable {
   }
 
   @Nullable StagedTransaction remove(long idHigh, long idLow) {
-    StagedTransaction row = rows.remove(idHigh, idLow);
+    StagedTransaction row =
+        rowCounts[hashId(idHigh, idLow)] == 0 ? null : rows.remove(idHigh, idLow);
     if (row != null) {
       countRow(row, -1);
     }
     return row;
   }
 
+  private static int hashId(long idHigh, long idLow) {
+    return (int) ((idHigh ^ idLow) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - FILTER_BITS));
+  }
+
   private void countRow(StagedTransaction row, int sign) {
+    rowCounts[hashId(row.idHigh, row.idLow)] += sign;
     serializedBytes += (long) sign * row.getSerializedBytes();
     memoryBytes += sign * Math.min(row.estimateMemoryBytes(), maxRowChargeBytes);
     conditionCount += row.getConditionSnapshot() == Steps.NO_SNAPSHOT ? 0 : sign;
@@ -122,6 +135,7 @@ public final class StagingTable {
 
   void restore(List<StateRow> storedRows) {
     rows.restore(storedRows);
+    Arrays.fill(rowCounts, 0);
     serializedBytes = 0;
     memoryBytes = 0;
     conditionCount = 0;

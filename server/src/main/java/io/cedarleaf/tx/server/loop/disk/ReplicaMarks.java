@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.server.loop.disk;
 
-import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server.loop.replica;
 
 import static java.util.Objects.requireNonNull;
-import static com.google.common.base.Verify.verifyNotNull;
 
 import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.Sharding;

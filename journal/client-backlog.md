@@ -26,7 +26,7 @@ Wall time was useless on a saturated machine. A temporary scheduler recorded eac
 the CPU time of the tasks that ran while it waited. One client sent 10,000 `cedarleaf` saves/s, and all three nodes were stopped for
 0.3 s every 2.3 s, which leaves 9,000 calls outstanding.
 
-In the probes that waited for over 1 ms, **the tick had 83% of the CPU time**, responses 13% and sending 4%. Every 25 ms it made two passes over all calls,
+In the probes that waited for over 1 ms, **the tick had 79% of the CPU time**, responses 16% and sending 5%. Every 25 ms it made two passes over all calls,
 for the connections' health and for timeouts. That took about 5 ms, or 0.55 µs per call, probably in cache misses. By extrapolation, 45,000 calls leave
 no time for anything else, which at 20,000 saves/s is a backlog of 0.75 s. Responses are harmless: the servers cannot produce them much
 faster than usual, and the thread handles them at 12 µs per save.

@@ -71,17 +71,13 @@ final class DataSet {
     var random = new SplittableRandom(getValueSeed(userIndex, saveIndex));
     int sizeBytes =
         options.noteBytes > 0 ? options.noteBytes : options.profile.sampleNoteBytes(random);
-    if (options.profile != Profile.CEDARLEAF_TEXT) {
-      return generateValue(userIndex, saveIndex, sizeBytes, random);
-    }
-    ByteBuffer buffer = allocateValue(userIndex, saveIndex, sizeBytes);
-    EnglishText.fillBuffer(buffer, random);
-    return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, sizeBytes);
+    return generateValue(
+        userIndex, saveIndex, sizeBytes, options.profile == Profile.CEDARLEAF_TEXT, random);
   }
 
   ByteString generateLogEntry(int userIndex, int saveIndex) {
     var random = new SplittableRandom(~getValueSeed(userIndex, saveIndex));
-    return generateValue(userIndex, saveIndex, LOG_ENTRY_BYTES, random);
+    return generateValue(userIndex, saveIndex, LOG_ENTRY_BYTES, /* isText= */ false, random);
   }
 
   private int getAccount(int userIndex) {
@@ -93,16 +89,13 @@ final class DataSet {
     return valueSeed + ((long) getAccount(userIndex) << Integer.SIZE) + saveIndex;
   }
 
-  /** Returns a buffer of whole longs, positioned after the header. */
-  private ByteBuffer allocateValue(int userIndex, int saveIndex, int sizeBytes) {
-    return ByteBuffer.allocate(Math.ceilDiv(sizeBytes, Long.BYTES) * Long.BYTES)
-        .putInt(getAccount(userIndex))
-        .putInt(saveIndex);
-  }
-
   private ByteString generateValue(
-      int userIndex, int saveIndex, int sizeBytes, SplittableRandom random) {
-    ByteBuffer buffer = allocateValue(userIndex, saveIndex, sizeBytes);
+      int userIndex, int saveIndex, int sizeBytes, boolean isText, SplittableRandom random) {
+    ByteBuffer buffer = ByteBuffer.allocate(Math.ceilDiv(sizeBytes, Long.BYTES) * Long.BYTES);
+    buffer.putInt(getAccount(userIndex)).putInt(saveIndex);
+    if (isText) {
+      EnglishText.fillBuffer(buffer, random);
+    }
     while (buffer.hasRemaining()) {
       buffer.putLong(random.nextLong());
     }

@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { KeyRecord } from "../clients/typescript/src/index.js";
-import { createClient, createKey } from "./cluster.js";
+import { createClient, createKey, waitUntil } from "./cluster.js";
 import * as recipes from "./recipes.js";
 
 const client = createClient();
@@ -89,4 +89,44 @@ test("a second device follows saves and deletions, also after a long time offlin
   await replaceNote("b", "c");
   await recipes.syncNotes(client, partition, notes, "1");
   assert.deepEqual([...notes.keys()], ["c"]);
+});
+
+test("a note moves to the trash, and expires there", async () => {
+  const userId = randomUUID();
+  const listItems = async (name: string) =>
+    (await client.scan(`${name}/${userId}`)).records.map(({ item }) => item);
+  for (const id of ["a", "b"]) await recipes.createNoteWithinQuota(client, userId, id, "text");
+
+  await recipes.moveToTrash(client, userId, "a");
+  await recipes.moveToTrash(client, userId, "b", 1);
+
+  await waitUntil("b expires", async () => !(await listItems("trash")).includes("b"));
+  assert.deepEqual(await listItems("trash"), ["a"]);
+  assert.deepEqual(await listItems("note"), []);
+});
+
+test("an erased account has no notes, even with concurrent saves", async () => {
+  const userId = randomUUID();
+  await client.run((transaction) => {
+    transaction.put({ partition: `account/${userId}` }, "", "absent");
+  });
+  const saveNote = (id: number) => recipes.saveNoteOfAccount(client, userId, String(id), "text");
+  await saveNote(0);
+
+  const saves = Promise.allSettled(Array.from({ length: 20 }, (_, index) => saveNote(index + 1)));
+  await recipes.eraseAccount(client, userId);
+  await saves;
+
+  await assert.rejects(saveNote(0), /does not exist/);
+  assert.deepEqual((await client.scan(`note/${userId}`)).records, []);
+});
+
+test("a test runs against a temporary cluster on a free port", async () => {
+  const userId = randomUUID();
+  await recipes.withTemporaryCluster(async (temporary) => {
+    await recipes.createNoteWithinQuota(temporary, userId, "a", "text");
+    assert.equal((await temporary.scan(`note/${userId}`)).records.length, 1);
+  }, "bin/cedartx");
+
+  assert.deepEqual((await client.scan(`note/${userId}`)).records, []);
 });

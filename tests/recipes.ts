@@ -1,7 +1,12 @@
 // The code of docs/recipes.md. recipes.test.ts runs it, and compares it with that page.
+import { execFile } from "node:child_process";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
 import {
   AbortedError,
-  type CedartxClient,
+  CedartxClient,
   type ChangePage,
   type Key,
   type KeyRecord,
@@ -76,4 +81,62 @@ export async function syncNotes(
   } while (page.cursor);
   if (page.lists_all_keys) for (const item of unlistedItems) notes.delete(item);
   return page.snapshot;
+}
+
+export async function moveToTrash(
+  client: CedartxClient,
+  userId: string,
+  noteId: string,
+  ttlSeconds = 30 * 86_400,
+) {
+  await client.run(async (transaction) => {
+    const note = await transaction.read({ partition: `note/${userId}`, item: noteId });
+    if (note.kind !== "value") return;
+    transaction.delete(note);
+    const content = note.value ?? Buffer.from(note.value_base64, "base64");
+    transaction.put({ partition: `trash/${userId}`, item: noteId }, content, "any", { ttlSeconds });
+  });
+}
+
+export async function saveNoteOfAccount(
+  client: CedartxClient,
+  userId: string,
+  noteId: string,
+  text: string,
+) {
+  await client.run(async (transaction) => {
+    const account = await transaction.read({ partition: `account/${userId}` });
+    if (account.kind === "absent") throw new Error(`the account ${userId} does not exist`);
+    transaction.put({ partition: `note/${userId}`, item: noteId }, text, "any");
+  });
+}
+
+export async function eraseAccount(client: CedartxClient, userId: string) {
+  await client.run((transaction) => {
+    for (const name of ["account", "note", "trash", "progress", "usage"])
+      transaction.deleteRange(`${name}/${userId}`);
+  });
+}
+
+export async function withTemporaryCluster(
+  body: (client: CedartxClient) => Promise<void>,
+  command = "cedartx",
+) {
+  const directory = await mkdtemp(join(tmpdir(), "cedartx-"));
+  const runCluster = (...options: string[]) =>
+    promisify(execFile)(command, ["cluster", ...options, `--data-directory=${directory}`]);
+  try {
+    const { stdout } = await runCluster(
+      "start",
+      "--nodes=1",
+      "--shards=3",
+      "--base-port=0",
+      "--json",
+    );
+    const { endpoints } = JSON.parse(stdout) as { endpoints: string[] };
+    await body(new CedartxClient({ endpoints }));
+  } finally {
+    await runCluster("stop");
+    await rm(directory, { recursive: true });
+  }
 }

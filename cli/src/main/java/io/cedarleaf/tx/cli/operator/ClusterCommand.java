@@ -68,7 +68,7 @@ public final class ClusterCommand {
         paramLabel = "PORT",
         description =
             "Node i serves clients on PORT + i. The peer ports start at PORT + 64, or at twice the"
-                + " first node count if that is more. Default: 7400.")
+                + " first node count if that is more. 0 picks free ports. Default: 7400.")
     private @Nullable Integer basePort;
 
     @Option(
@@ -121,6 +121,15 @@ public final class ClusterCommand {
     private Settings resolveSettings() {
       Optional<Settings> stored = LocalCluster.readSettings(dataDirectory);
       Settings base = stored.orElse(DEFAULTS);
+      if (basePort != null && basePort == 0) {
+        basePort =
+            stored
+                .map(Settings::basePort)
+                .orElseGet(
+                    () ->
+                        Settings.findFreeBasePort(
+                            requireNonNullElse(nodeCount, DEFAULTS.nodeCount())));
+      }
       if (stored.isPresent()) {
         if (nodeCount != null && nodeCount < base.nodeCount()) {
           throw new CommandException(

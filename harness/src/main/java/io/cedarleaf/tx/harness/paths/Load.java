@@ -42,6 +42,7 @@ record Load(Operation operation, int clientCount, int rate) {
       throws Exception {
     LongStream.Builder latencyNanos = LongStream.builder();
     for (long requestIndex = clientIndex; ; requestIndex += clientCount) {
+      operation.prepareRequest(clientIndex);
       long dueNanos =
           rate == 0 ? System.nanoTime() : startNanos + requestIndex * 1_000_000_000 / rate;
       long measuredNanos = dueNanos - startNanos - warmUp.toNanos();

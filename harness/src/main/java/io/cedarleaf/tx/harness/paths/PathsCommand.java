@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.harness.paths;
 
+import com.google.common.base.Suppliers;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Step;
@@ -11,12 +13,15 @@ import io.cedarleaf.tx.client.BlockingClient;
 import io.cedarleaf.tx.client.CedartxClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,6 +34,9 @@ import picocli.CommandLine.Parameters;
 public final class PathsCommand implements Callable<Integer> {
   private static final int SAVE_CLIENT_COUNT = 512;
   private static final int SMALL_SAVE_RATE = 5_000;
+  private static final int TRIMMED_SAVE_RATE = 2_000;
+  private static final int WATCH_COUNT = 100_000;
+  private static final long MAX_OUTSTANDING_BYTES = 256 << 20;
 
   /** The latency measurements come early, before large writes leave work in the background. */
   enum RequestPath {
@@ -45,13 +53,29 @@ public final class PathsCommand implements Callable<Integer> {
     SCAN,
     LOG_TAIL,
     MANY_STEPS,
-    LARGE_VALUE
+    LARGE_VALUE,
+    TRIMMED_SAVE,
+    EXPIRING_SAVE,
+    LOG_FORWARD,
+    PAGE_FIRST,
+    PAGE_LAST,
+    PAGE_FIRST_REVERSE,
+    PAGE_LAST_REVERSE,
+    UNBOUNDED_ADD,
+    BOUNDED_ADD,
+    QUOTA_RACE,
+    DELETE_SMALL_RANGE,
+    DELETE_LARGE_RANGE,
+    ONE_WATCH,
+    MANY_WATCHES
   }
 
   /** serverCpuUs is per request, and includes the work for any background load. */
   record Result(String path, double perSecond, double p50Ms, double p99Ms, double serverCpuUs) {}
 
-  @Parameters(paramLabel = "PATH", description = "${COMPLETION-CANDIDATES}. Default: all.")
+  @Parameters(
+      paramLabel = "PATH",
+      description = "${COMPLETION-CANDIDATES}. Default: up to LARGE_VALUE.")
   private List<RequestPath> paths = new ArrayList<>();
 
   @Option(names = "--duration", converter = DurationConverter.class, description = "Per path.")
@@ -65,12 +89,20 @@ public final class PathsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws ExecutionException, InterruptedException {
-    try (var client = CedartxClient.connect(endpointOptions.createClientOptions()).asBlocking()) {
+    try (var client =
+        CedartxClient.connect(
+                endpointOptions
+                    .createClientOptions()
+                    .withMaxOutstanding(2 * WATCH_COUNT, MAX_OUTSTANDING_BYTES))
+            .asBlocking()) {
       List<String> endpoints =
           client.getClusterMap().getNodesList().stream().map(n -> n.getClientAddress()).toList();
       var http = new HttpCommitter(endpoints, SAVE_CLIENT_COUNT);
-      for (RequestPath path : paths.isEmpty() ? List.of(RequestPath.values()) : paths) {
-        Result result = measureLoads(path, createLoads(path, client, http), client, endpoints);
+      Supplier<String> largePartition = Suppliers.memoize(() -> Reads.writeLargePartition(client));
+      for (RequestPath path :
+          paths.isEmpty() ? EnumSet.range(RequestPath.SAVE, RequestPath.LARGE_VALUE) : paths) {
+        Result result =
+            measureLoads(path, createLoads(path, client, http, largePartition), client, endpoints);
         output.printResult(result, formatResult(result));
       }
     }
@@ -79,7 +111,10 @@ public final class PathsCommand implements Callable<Integer> {
 
   /** Returns the measured load, and then any that runs beside it. */
   private static List<Load> createLoads(
-      RequestPath path, BlockingClient client, HttpCommitter http) {
+      RequestPath path,
+      BlockingClient client,
+      HttpCommitter http,
+      Supplier<String> largePartition) {
     Saves.Committer direct = steps -> commitSteps(client, client.generateId(steps), steps);
     Saves.Committer ownId =
         steps -> commitSteps(client, TransactionIds.parseId("save-" + UUID.randomUUID()), steps);
@@ -105,6 +140,36 @@ public final class PathsCommand implements Callable<Integer> {
       case SMALL_ALONE -> List.of(pacedSmall);
       case BESIDE_LARGE_VALUE -> List.of(pacedSmall, new Load(largeValue, 4, 20));
       case BESIDE_MANY_STEPS -> List.of(pacedSmall, new Load(manySteps, 4, 20));
+      case TRIMMED_SAVE ->
+          List.of(
+              new Load(
+                  new Saves(client, 1, 1024, steps -> direct.commitSteps(addTrim(steps))),
+                  SAVE_CLIENT_COUNT,
+                  TRIMMED_SAVE_RATE));
+      case EXPIRING_SAVE ->
+          createClosedLoop(
+              new Saves(client, 1, 1024, steps -> direct.commitSteps(addTtl(steps))),
+              SAVE_CLIENT_COUNT);
+      case LOG_FORWARD -> createClosedLoop(Reads.createForwardRead(client), 1);
+      case PAGE_FIRST, PAGE_LAST, PAGE_FIRST_REVERSE, PAGE_LAST_REVERSE ->
+          createClosedLoop(
+              Reads.createPageScan(
+                  client,
+                  largePartition.get(),
+                  /* isAtEnd= */ path == RequestPath.PAGE_LAST
+                      || path == RequestPath.PAGE_LAST_REVERSE,
+                  /* isReverse= */ path == RequestPath.PAGE_FIRST_REVERSE
+                      || path == RequestPath.PAGE_LAST_REVERSE),
+              1);
+      case UNBOUNDED_ADD ->
+          createClosedLoop(new Adds(client, CounterBounds.NONE), SAVE_CLIENT_COUNT);
+      case BOUNDED_ADD ->
+          createClosedLoop(new Adds(client, new CounterBounds(0, 1L << 40)), SAVE_CLIENT_COUNT);
+      case QUOTA_RACE -> createClosedLoop(Adds.createQuotaRace(client), 1);
+      case DELETE_SMALL_RANGE -> createClosedLoop(new RangeDeletions(client, 10), 1);
+      case DELETE_LARGE_RANGE -> createClosedLoop(new RangeDeletions(client, 100_000), 1);
+      case ONE_WATCH -> createClosedLoop(Watches.startWatches(client, 1), 1);
+      case MANY_WATCHES -> createClosedLoop(Watches.startWatches(client, WATCH_COUNT), 8);
       case UNLOADED_SAVE -> createClosedLoop(small, 1);
       case UNLOADED_READ -> createClosedLoop(Reads.createNoteRead(client), 1);
     };
@@ -112,6 +177,20 @@ public final class PathsCommand implements Callable<Integer> {
 
   private static List<Load> createClosedLoop(Operation operation, int clientCount) {
     return List.of(new Load(operation, clientCount, 0));
+  }
+
+  /** The last step of a save is its append. */
+  private static List<Step> addTrim(List<Step> save) {
+    return Stream.concat(save.stream(), Stream.of(Steps.trimToNewest(save.getLast().getKey(), 100)))
+        .toList();
+  }
+
+  private static List<Step> addTtl(List<Step> save) {
+    return save.stream()
+        .map(
+            step ->
+                step.hasExpectedVersion() ? step.toBuilder().setTtlSeconds(3_600).build() : step)
+        .toList();
   }
 
   private static long commitSteps(BlockingClient client, TransactionId id, List<Step> steps) {

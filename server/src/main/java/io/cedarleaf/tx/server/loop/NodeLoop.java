@@ -148,11 +148,12 @@ public final class NodeLoop implements AutoCloseable {
             replicasByGroup.values(),
             leader ->
                 transactions.updateLeader(leader.getShard(), leader.getNodeId(), leader.getTerm()));
-    snapshotSender = new SnapshotSender(context, frameBatcher);
+    snapshotSender = new SnapshotSender(context, frameBatcher, disk.getRepairPacer());
     var exporter = new ReplicaExporter(context, disk);
     snapshotReceiver = new SnapshotReceiver(context, disk, frameBatcher, exporter, replicasByGroup);
     var compactor = new LogCompactor(context, disk, replicasByGroup.values());
-    var comparator = new ReplicaComparator(context, frameBatcher, replicasByGroup);
+    var comparator =
+        new ReplicaComparator(context, frameBatcher, disk.getRepairPacer(), replicasByGroup);
     scrubber = new ScrubComponent(context, environment, disk);
     balancer =
         new LeaderBalancer(
@@ -413,6 +414,7 @@ public final class NodeLoop implements AutoCloseable {
   private void tick() {
     TickTimer timer = context.getTimer();
     context.schedule(timer.beginTick(context.getNowNanos()), this::tick);
+    disk.updateRepairPacer();
     context.getEntryMemory().updateReservation(disk.getLog().getBacklogBytes(), getIntentBytes());
     for (LoopComponent component : components) {
       component.tick(timer.getTickNumber());

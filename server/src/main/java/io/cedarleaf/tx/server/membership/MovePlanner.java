@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * groups and nodes therefore use arrays and no streams.
  */
 final class MovePlanner {
-  private static final int MAX_INCOMING_MOVE_COUNT = 2;
+  private static final int MAX_INCOMING_MOVE_COUNT = 4;
 
   /** Each of these costs a pass over all groups. */
   private static final int MAX_BALANCING_MOVES_PER_PLAN = 2;

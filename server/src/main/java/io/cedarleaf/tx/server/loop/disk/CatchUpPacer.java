@@ -37,6 +37,11 @@ public final class CatchUpPacer {
     return writeBytesPerSecond > IDLE_BYTES_PER_SECOND;
   }
 
+  /** Returns the limit in bytes per second, which applies while this pacer is active. */
+  long getRate() {
+    return (long) Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * writeBytesPerSecond);
+  }
+
   /** appendedBytes is the total that the loop has written to its log. */
   void updateWriteRate(long appendedBytes) {
     long elapsedNanos = context.getTaskStartNanos() - windowStartNanos;
@@ -52,8 +57,7 @@ public final class CatchUpPacer {
   public void scheduleSend(long sizeBytes, Runnable task) {
     long nowNanos = context.getTaskStartNanos();
     long delayNanos = Math.clamp(nextSendNanos - nowNanos, 0, MAX_DELAY_NANOS);
-    double rate = Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * writeBytesPerSecond);
-    nextSendNanos = nowNanos + delayNanos + (long) (sizeBytes / rate * SECOND_NANOS);
+    nextSendNanos = nowNanos + delayNanos + sizeBytes * SECOND_NANOS / getRate();
     context.schedule(delayNanos, task);
   }
 }

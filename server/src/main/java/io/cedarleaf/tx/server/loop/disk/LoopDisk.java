@@ -39,6 +39,7 @@ public final class LoopDisk implements AutoCloseable {
   private final InstallSpace installSpace;
   private final LogLimits logLimits;
   private final CatchUpPacer catchUpPacer;
+  private final RepairPacer repairPacer = new RepairPacer();
   private final DiskSpaceMonitor spaceMonitor;
   private final IdleDiskProbe idleProbe;
   private final Queue<Runnable> durabilityCallbacks = new ArrayDeque<>();
@@ -125,6 +126,16 @@ public final class LoopDisk implements AutoCloseable {
 
   public CatchUpPacer getCatchUpPacer() {
     return catchUpPacer;
+  }
+
+  public RepairPacer getRepairPacer() {
+    return repairPacer;
+  }
+
+  /** Must be called once per tick. */
+  public void updateRepairPacer() {
+    repairPacer.recordTick(
+        context.getTimer().getLagNanos(), catchUpPacer.isActive() ? catchUpPacer.getRate() : 0);
   }
 
   public LogLimits getLogLimits() {

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.loop.context.LoopComponent;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
+import io.cedarleaf.tx.server.loop.disk.RepairPacer;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.replica.PeerReports;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
@@ -94,6 +95,7 @@ public final class ReplicaComparator implements LoopComponent {
   private final LoopContext context;
   private final ScrubOptions options;
   private final FrameBatcher frameBatcher;
+  private final RepairPacer pacer;
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private @Nullable LedRound ledRound;
   private long roundCount;
@@ -101,7 +103,11 @@ public final class ReplicaComparator implements LoopComponent {
   private long nextCheckRoundNanos;
 
   public ReplicaComparator(
-      LoopContext context, FrameBatcher frameBatcher, Map<Integer, ReplicaDriver> replicasByGroup) {
+      LoopContext context,
+      FrameBatcher frameBatcher,
+      RepairPacer pacer,
+      Map<Integer, ReplicaDriver> replicasByGroup) {
+    this.pacer = pacer;
     this.context = context;
     this.options = context.getOptions().scrub();
     this.frameBatcher = frameBatcher;
@@ -367,14 +373,7 @@ public final class ReplicaComparator implements LoopComponent {
       ledRound = null;
       long delayNanos = options.getDelayNanos(reply.getDigest().getSizeBytes());
       nextRoundNanos = context.getNowNanos() + RATE_DIVISOR * delayNanos;
-      nextCheckRoundNanos =
-          context
-              .getNodeResources()
-              .checkRate()
-              .addWork(
-                  reply.getDigest().getSizeBytes(),
-                  getCheckRate(),
-                  current.deadlineNanos() - ROUND_TIMEOUT_NANOS);
+      nextCheckRoundNanos = paceChecks(current, reply.getDigest().getSizeBytes());
       PromotionCheck check = replica.getComparison().promotionCheck;
       check.restartTimeout(context.getNowNanos());
       if (current.round().getExtraSliceCount() > 0
@@ -471,6 +470,14 @@ public final class ReplicaComparator implements LoopComponent {
     if (!verdict.hasNext() && verdict.getDivergedIdsList().contains(context.getNodeId())) {
       replica.getHealth().reportDamage("its data differs from that of a majority");
     }
+  }
+
+  /** Returns when a check may start the round after one that has compared sizeBytes. */
+  private long paceChecks(LedRound ended, long sizeBytes) {
+    long startNanos = ended.deadlineNanos() - ROUND_TIMEOUT_NANOS;
+    long rateNanos =
+        context.getNodeResources().checkRate().addWork(sizeBytes, getCheckRate(), startNanos);
+    return rateNanos + Math.max(0, pacer.addWork(sizeBytes, startNanos) - rateNanos);
   }
 
   private int computeExtraSliceCount() {

@@ -6,6 +6,8 @@ import io.cedarleaf.tx.server.loop.context.LoopComponent;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
+import io.cedarleaf.tx.server.loop.context.SharedRate;
+import io.cedarleaf.tx.server.loop.disk.RepairPacer;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
@@ -48,7 +50,12 @@ public final class SnapshotSender implements LoopComponent {
           && !replica.isQuarantined();
     }
 
-    /** A voter is never throttled: its group lacks a replica until it has caught up. */
+    /** Returns false if the group's commits wait for the target. */
+    boolean yieldsToSaves() {
+      return isThrottled() || replica.getRaft().isOutsideFastestQuorum(targetId);
+    }
+
+    /** The move rate applies to no voter: its group lacks a replica until it has caught up. */
     boolean isThrottled() {
       return replica.isLearner(targetId);
     }
@@ -61,11 +68,13 @@ public final class SnapshotSender implements LoopComponent {
 
   private final LoopContext context;
   private final FrameBatcher frameBatcher;
+  private final RepairPacer pacer;
   // Raft has at most one current request per group and follower.
   private final List<Request> queuedRequests = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
 
-  public SnapshotSender(LoopContext context, FrameBatcher frameBatcher) {
+  public SnapshotSender(LoopContext context, FrameBatcher frameBatcher, RepairPacer pacer) {
+    this.pacer = pacer;
     this.context = context;
     this.frameBatcher = frameBatcher;
   }
@@ -302,12 +311,14 @@ public final class SnapshotSender implements LoopComponent {
       reading = false;
       exhausted = chunk.isEmpty();
       send(SnapshotMessage.newBuilder().setChunk(chunk));
+      nextReadNanos =
+          request.yieldsToSaves() ? pacer.addWork(chunk.size(), readStartNanos) : readStartNanos;
       if (request.isThrottled()) {
-        nextReadNanos =
-            context
-                .getNodeResources()
-                .snapshotRate()
-                .addWork(chunk.size(), getMoveRate(), readStartNanos);
+        SharedRate moveRate = context.getNodeResources().snapshotRate();
+        long moveNanos = moveRate.addWork(chunk.size(), getMoveRate(), readStartNanos);
+        nextReadNanos += Math.max(0, moveNanos - nextReadNanos);
+      }
+      if (nextReadNanos - context.getNowNanos() > 0) {
         context.countEvent(LoopEvent.SNAPSHOT_THROTTLED);
       }
       readNextChunk();

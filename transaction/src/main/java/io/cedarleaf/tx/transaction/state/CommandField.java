@@ -18,6 +18,9 @@ enum CommandField {
 
   static final int COUNT = values().length;
 
+  /** Below COUNT. No part of the format. */
+  final int index = ordinal();
+
   /** Its size in an entry of format 2, which has no varints. */
   final int fixedBytes;
 

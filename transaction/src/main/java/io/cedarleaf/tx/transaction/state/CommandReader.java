@@ -176,8 +176,8 @@ final class CommandReader {
       zigzagValue |= (part & 0x7FL) << shift;
       shift += 7;
     } while (part < 0);
-    previousValues[field.ordinal()] += CodedInputStream.decodeZigZag64(zigzagValue);
-    return previousValues[field.ordinal()];
+    previousValues[field.index] += CodedInputStream.decodeZigZag64(zigzagValue);
+    return previousValues[field.index];
   }
 
   private long readFixedField(int sizeBytes) {

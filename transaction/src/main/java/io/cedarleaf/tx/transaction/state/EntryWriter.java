@@ -149,8 +149,8 @@ public final class EntryWriter extends AppendBuffer {
       buffer.putLong(length, value, LITTLE_ENDIAN);
       length += Long.BYTES;
     } else {
-      long difference = value - previousValues[field.ordinal()];
-      previousValues[field.ordinal()] = value;
+      long difference = value - previousValues[field.index];
+      previousValues[field.index] = value;
       length = Varints.writeVarint(buffer, length, CodedOutputStream.encodeZigZag64(difference));
     }
   }

@@ -163,6 +163,7 @@ public final class NodeLoop implements AutoCloseable {
             frameBatcher,
             snapshotSender,
             transactions::pollCallCount,
+            linkMonitor::listCutNodeIds,
             replicasByGroup.values());
     var membershipEnvironment =
         new LoopMembershipEnvironment(

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * Sends replica reports and moves leadership: away from a loop that is slow, draining or about to
@@ -57,6 +58,7 @@ public final class LeaderBalancer implements LoopComponent {
   private final LoopDisk disk;
   private final HealthMonitor health;
   private final LoadEstimator estimator;
+  private final CutLinkRule cutLinkRule;
   private final FrameBatcher frameBatcher;
   private final SnapshotSender snapshotSender;
   private final Collection<ReplicaDriver> replicas;
@@ -76,10 +78,12 @@ public final class LeaderBalancer implements LoopComponent {
       FrameBatcher frameBatcher,
       SnapshotSender snapshotSender,
       IntUnaryOperator callCountPoller,
+      Supplier<List<Integer>> cutNodeIds,
       Collection<ReplicaDriver> replicas) {
     this.context = context;
     this.health = health;
     this.estimator = new LoadEstimator(health, callCountPoller);
+    this.cutLinkRule = new CutLinkRule(context, health, cutNodeIds);
     this.disk = disk;
     this.frameBatcher = frameBatcher;
     this.snapshotSender = snapshotSender;
@@ -110,6 +114,7 @@ public final class LeaderBalancer implements LoopComponent {
         || tickNumber % PeerReports.REPORT_INTERVAL_TICKS == 0
         || reportedSlow != health.isSlow()) {
       reportedSlow = health.isSlow();
+      cutLinkRule.updateDecision();
       replicas.forEach(this::sendReport);
       // mutation scrub-diverged-leader: delete statement
       evacuateLeaders((replica, _) -> replica.isQuarantined(), Integer.MAX_VALUE);
@@ -119,7 +124,7 @@ public final class LeaderBalancer implements LoopComponent {
       lastBalanceNanos = context.getTaskStartNanos();
       estimator.finishInterval(replicas);
     }
-    if (stopping) {
+    if (stopping || cutLinkRule.mustYield()) {
       evacuateLeaders((_, _) -> true, Integer.MAX_VALUE);
       completeHandover();
     } else if (draining) {
@@ -153,7 +158,12 @@ public final class LeaderBalancer implements LoopComponent {
             .setDiskBlocked(isDiskBlocked)
             .setOnlyLoadsBlocked(disk.areOnlyLoadsBlocked())
             .setAcceptsLeadership(
-                caughtUp && context.isWarm() && !health.isSlow() && !stopping && !draining)
+                caughtUp
+                    && context.isWarm()
+                    && !health.isSlow()
+                    && !stopping
+                    && !draining
+                    && !cutLinkRule.mustYield())
             .setQuarantined(replica.isQuarantined())
             .setUnverifiedCopy(replica.getComparison().copyVerification.isPending())
             .setSlow(health.isSlow())

@@ -32,9 +32,30 @@ It must be below proposed commit records and aborts too. Those without home step
 
 ## Smaller decisions
 
-- **The start needs no second round.** Each shard starts above what it has seen, and the feed's start is the maximum. A repeated creation returns the same value, and any mix of interrupted creations and deletions can only give `FEED_EXPIRED`.
+- **The start is not stored by a second round.** Each shard starts above what it has seen, and the feed's start is the maximum. A repeated creation returns the same value, and any mix of interrupted creations and deletions can only give `FEED_EXPIRED`.
 - **Every shard stores every part's position.** Storing only its own parts would save acknowledgments, but tie the state to the shard's slots.
 - **The snapshot is the first pages of the feed,** not a separate pin. There is no second lifetime to renew, and no way to join the two wrongly.
 - **Acknowledging needs the write right.** A read token could otherwise release the history of another consumer, such as the backup.
 - **The maximum lag has a grace of 30 s on the leader's own clock.** Timestamps jump over a downtime, so a cluster that was off for an hour would have expired the feed of a consumer that had missed nothing.
 - **No long polling.** A waiting request would hold admission credits, and count as late. Clients pause for 100 ms instead.
+
+## A wrong guess
+
+The first version returned from a creation without a second round. An abort takes its timestamp from its shard's floor, which can trail the highest start of all shards, so an abort just after the creation could fall below the feed's start. 650 seeds missed that; seed 209 showed it after an unrelated change of timing. The creation now ends with a round that raises every floor.
+
+## Cost
+
+Without an active feed, applying a commit tests one flag, and a garbage collection pass makes one more seek. That was not measured by itself.
+
+The cost of an active feed is not established. Three nodes with 12 shards took 2,000 saves/s and 4,000 reads/s for 25 s, on a 32-core machine with a load average near 100. The server CPU per save was, in the order of the runs:
+
+| Run | µs |
+|---|---|
+| No feed | 710 |
+| A feed without a consumer | 765 |
+| No feed | 930 |
+| A feed without a consumer | 795 |
+| A continuous backup, during its full backup | 1,117 |
+| A continuous backup | 646 |
+
+The noise exceeds any difference, and the runs with a feed ended before any change row was collected. The goal of at most 10% at 40,000 saves/s needs a quiet machine. If it is missed, the first thing to try is one row per log entry instead of one per transaction.

@@ -42,3 +42,10 @@ With 1,000 nodes at 10,000 saves/s, a save cost 260 µs and the client's thread 
 and 365 MB in an outage. Two defects showed: the first 20 s were spent on a backlog while connections opened, and losing all
 1,000 connections stalled the client for 7 s, one pass over all calls for each. The generator now connects first, and one pass
 serves all broken connections.
+
+## A headline that can attribute a miss
+
+A missed p99 had been blamed on the shared disk, until a RAM disk missed it too. The headline now has that set-up, and prints each loop's
+time on a core and waiting for one. Those come from the kernel's `schedstat`, not from a new metric, so the same tool measures earlier releases.
+It also prints the evacuations before a phase, because one during the failover leaves a loop idle long after. Its four sending threads
+had voided none of six phases where two voided most; [the cause](client-backlog.md) was found afterward.

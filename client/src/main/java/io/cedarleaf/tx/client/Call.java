@@ -21,7 +21,7 @@ final class Call {
   private static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
 
   final ByteString serializedRequest;
-  private final boolean decidesOutcome;
+  final boolean decidesOutcome;
   final boolean stagesSteps;
 
   /** The connection for further sends. */

@@ -31,10 +31,15 @@ final class Node {
   /** Whether the last connection failed because of the credentials. */
   boolean accessDenied;
 
-  private final OverloadWindow window = new OverloadWindow();
+  private final OverloadWindow commitWindow = new OverloadWindow();
+
+  /** A node has separate credits for reads, and a hot counter's can exhaust those alone. */
+  private final OverloadWindow readWindow = new OverloadWindow();
 
   /** A node at its staging limit refuses stagings, and still serves all other calls. */
   private final OverloadWindow stagingWindow = new OverloadWindow();
+
+  private final OverloadWindow[] windows = {commitWindow, readWindow, stagingWindow};
 
   Node(String endpoint) {
     this.endpoint = endpoint;
@@ -59,17 +64,23 @@ final class Node {
   }
 
   OverloadWindow getWindow(Call call) {
-    // mutation client-staging-window: delete `call.stagesSteps ? stagingWindow :`
-    return call.stagesSteps ? stagingWindow : window;
+    // mutation client-staging-window: delete statement
+    if (call.stagesSteps) {
+      return stagingWindow;
+    }
+    // mutation client-read-window: replace `readWindow` with `commitWindow`
+    return call.decidesOutcome ? commitWindow : readWindow;
   }
 
   /** A window without outstanding calls is relaxed too, or it would outlive the overload. */
   void recordServedCall(Call call) {
-    getWindow(call).recordServed(getWindow(call).callCount - 1);
-    OverloadWindow otherWindow = call.stagesSteps ? window : stagingWindow;
-    if (otherWindow.callCount == 0) {
-      // mutation client-idle-overload-window: delete statement
-      otherWindow.recordServed(0);
+    OverloadWindow servedWindow = getWindow(call);
+    servedWindow.recordServed(servedWindow.callCount - 1);
+    for (OverloadWindow window : windows) {
+      if (window.callCount == 0) {
+        // mutation client-idle-overload-window: delete statement
+        window.recordServed(0);
+      }
     }
   }
 }

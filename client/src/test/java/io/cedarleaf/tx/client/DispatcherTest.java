@@ -579,6 +579,28 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-read-window",
+      rule = "Refused reads make the client shed no commit.")
+  void shedsOnlyReadsAfterRefusalsOfReads() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> request.hasRead() ? OVERLOADED : COMMITTED;
+    for (int index = 0; index < 100; index++) {
+      var unused = client.read(List.of(FakeCluster.NOTE));
+    }
+    cluster.advanceMillis(1_000);
+
+    cluster.sends.clear();
+    cluster.handler = request -> request.hasRead() ? null : COMMITTED;
+    for (int index = 0; index < 100; index++) {
+      var unused = client.read(List.of(FakeCluster.NOTE));
+    }
+    cluster.advanceMillis(10);
+    assertThat(cluster.sends).hasSize(16);
+    assertThat(countFailures(client, 1_000)).isZero();
+  }
+
+  @Test
   void boundsOutstandingRequestsAndBytes() {
     cluster.handler = request -> COMMITTED;
     var options = ClientOptions.create(List.of("seed:1"));

@@ -36,6 +36,7 @@ public final class GrowthProbe {
           Map.entry("frame_rate", 3_000.0),
           Map.entry("down", -1.0), // A node that is killed before the load.
           Map.entry("stalled", -1.0), // A node whose disk stalls during the second period.
+          Map.entry("zone_loss", -1.0), // The index of the period in which a zone is killed.
           Map.entry("periods", 4.0),
           Map.entry("period_ms", 4_000.0),
           Map.entry("seed", 1.0));
@@ -96,6 +97,9 @@ public final class GrowthProbe {
     for (int index = 0; index < getInt("periods"); index++) {
       if (index == 1 && getInt("stalled") >= 0) {
         stallDisk(cluster.getNode(getInt("stalled")));
+      }
+      if (index == getInt("zone_loss")) {
+        cluster.getNodes().stream().filter(node -> node.getId() % 3 == 1).forEach(SimulatedNode::kill);
       }
       var saves = new Sample();
       var reads = new Sample();

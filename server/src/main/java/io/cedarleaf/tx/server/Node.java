@@ -116,7 +116,7 @@ public final class Node implements Closeable {
   public void reserveCores() {
     LoopGroup loopGroup = requireNonNull(loops);
     var reservation =
-        resources.register(new CoreReservation(loopGroup.getThreads().size(), loopGroup::isWarm));
+        resources.register(new CoreReservation(loopGroup.getThreads().size(), loopGroup::isWarm, loopGroup::setSystemCoreUtilization));
     requireNonNull(monitor).registerReservationMetric(reservation::isActive);
   }
 

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ public final class CoreReservation implements Closeable {
 
   private final int loopCount;
   private final BooleanSupplier isWarm;
+  private final DoubleConsumer utilizationListener;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("core-reservation").factory());
@@ -37,10 +39,12 @@ public final class CoreReservation implements Closeable {
   private long permittingSampleCount;
   private volatile boolean active;
 
-  /** Changes all threads of the process, so only its one node may have this. */
-  public CoreReservation(int loopCount, BooleanSupplier isWarm) {
+  /** Changes all threads of the process, so only its one node may have this. utilizationListener gets the
+   * utilization of its cores by all processes, after each sample. */
+  public CoreReservation(int loopCount, BooleanSupplier isWarm, DoubleConsumer utilizationListener) {
     this.loopCount = loopCount;
     this.isWarm = isWarm;
+    this.utilizationListener = utilizationListener;
     if (CLibrary.IS_LINUX_64 && Runtime.getRuntime().availableProcessors() > loopCount) {
       var _ =
           timer.scheduleWithFixedDelay(
@@ -80,7 +84,9 @@ public final class CoreReservation implements Closeable {
             cores,
             System.nanoTime(),
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
-    return lastTimes.subtractTimes(earlierTimes).permitsPinning()
+    CoreTimes times = lastTimes.subtractTimes(earlierTimes);
+    utilizationListener.accept(times.getUtilization());
+    return times.permitsPinning()
         && isWarm.getAsBoolean()
         && cores.cardinality() > loopCount
         // With a CPU quota, the JVM counts fewer.

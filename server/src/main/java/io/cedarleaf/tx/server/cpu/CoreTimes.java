@@ -46,6 +46,10 @@ record CoreTimes(long totalNanos, long processNanos, long idleNanos, long unavai
         unavailableNanos - earlier.unavailableNanos);
   }
 
+  double getUtilization() {
+    return 1 - (double) idleNanos / totalNanos;
+  }
+
   /**
    * Returns whether this process is busy, and has the cores almost to itself. Otherwise a pinned
    * loop could wait behind another process, and a thread of the idle class could starve.

@@ -93,6 +93,11 @@ public final class SlownessDetector {
     return NANOSECONDS.toMillis(DelayHistory.PEER_FACTOR * peerNanos) < slowness.getDelayMillis();
   }
 
+  /** Returns whether a peer has answered no probe for one interval, and is not yet ignored. */
+  public boolean hasSilentPeer(long nowNanos) {
+    return peersByNodeId.values().stream().anyMatch(peer -> nowNanos - peer.replyNanos > INTERVAL_NANOS);
+  }
+
   public boolean isSlow() {
     return slowness.getResource() != Resource.NONE;
   }

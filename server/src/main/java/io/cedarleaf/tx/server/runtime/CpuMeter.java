@@ -6,8 +6,6 @@ import java.lang.management.ThreadMXBean;
 
 /** Measures the CPU utilization of one thread, which alone may call it. */
 final class CpuMeter {
-  private static final double MAX_PROCESS_UTILIZATION = 0.75;
-
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -16,7 +14,7 @@ final class CpuMeter {
   private long lastThreadNanos;
   private long lastProcessNanos = system.getProcessCpuTime();
 
-  private boolean shortOfCpu;
+  private double processUtilization;
 
   /** Returns the thread's share of a core since the last call. */
   double pollUtilization() {
@@ -25,16 +23,15 @@ final class CpuMeter {
     long processNanos = system.getProcessCpuTime();
     double elapsedNanos = Math.max(1, nowNanos - lastPollNanos);
     double utilization = (threadNanos - lastThreadNanos) / elapsedNanos;
-    shortOfCpu =
-        processNanos - lastProcessNanos > MAX_PROCESS_UTILIZATION * coreCount * elapsedNanos;
+    processUtilization = (processNanos - lastProcessNanos) / elapsedNanos / coreCount;
     lastPollNanos = nowNanos;
     lastThreadNanos = threadNanos;
     lastProcessNanos = processNanos;
     return Math.min(1, utilization);
   }
 
-  /** Returns whether the process used most of its cores before the last pollUtilization. */
-  boolean isShortOfCpu() {
-    return shortOfCpu;
+  /** Returns the process's share of its cores or its CPU quota, as of the last pollUtilization. */
+  double getProcessUtilization() {
+    return processUtilization;
   }
 }

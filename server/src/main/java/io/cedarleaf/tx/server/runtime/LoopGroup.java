@@ -102,6 +102,11 @@ public final class LoopGroup implements Closeable {
     threads.forEach(thread -> thread.runOnLoop(loop -> loop.setWarm(value)));
   }
 
+  /** See {@link LoopThread#setSystemCoreUtilization}. */
+  public void setSystemCoreUtilization(double utilization) {
+    threads.forEach(thread -> thread.setSystemCoreUtilization(utilization));
+  }
+
   public int getNodeId() {
     return metadata.getNodeId();
   }

@@ -83,6 +83,7 @@ public final class LoopThread
   private final ExecutorService diskThreads;
   private final ExecutorService logThread;
   private final CpuMeter cpuMeter = new CpuMeter();
+  private volatile double systemCoreUtilization;
   private final RandomGenerator random = new SplittableRandom();
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final Function<Integer, PeerLink> linkFactory = this::createLink;
@@ -298,8 +299,13 @@ public final class LoopThread
   }
 
   @Override
-  public boolean isShortOfCpu() {
-    return cpuMeter.isShortOfCpu();
+  public double getCoreUtilization() {
+    return Math.max(cpuMeter.getProcessUtilization(), systemCoreUtilization);
+  }
+
+  /** Reports how busy all processes and interrupts keep the node's cores. Thread-safe. */
+  public void setSystemCoreUtilization(double utilization) {
+    systemCoreUtilization = utilization;
   }
 
   @Override

@@ -25,9 +25,9 @@ public interface LoopEnvironment {
   /** Returns the fraction of one core that this loop's thread used since the last call. */
   double pollCpuUtilization();
 
-  /** Returns whether the node's cores were recently so busy that its threads wait for them. */
-  default boolean isShortOfCpu() {
-    return false;
+  /** Returns the fraction of the time for which the node's cores were recently not idle. */
+  default double getCoreUtilization() {
+    return 0;
   }
 
   /** Returns whether over 1% of the recent packets to nodeId are known to have been lost. */

@@ -15,7 +15,8 @@ import java.util.Map;
  *
  * <p>The delay rises while the loop exceeds its frame rate, but only to a few measured round trips.
  * Where packets are cheap, round trips stay short, and so does the delay. Where they saturate a
- * core, a tunnel or a host, its queue lengthens them. See journal/frame-pacing.md.
+ * core, a tunnel or a host, its queue lengthens them. The rate itself rises while the node has
+ * CPU time to spare. See journal/frame-pacing.md.
  */
 public final class FrameBudget implements LoopComponent {
   static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(24);
@@ -36,6 +37,16 @@ public final class FrameBudget implements LoopComponent {
   private static final int MIN_PEER_COUNT = 4;
   private static final int SMOOTHING_TICKS = 16;
 
+  /** The frame rate rises below this CPU utilization, and falls above the next. */
+  private static final double SPARE_UTILIZATION = 0.7;
+
+  private static final double SHORT_UTILIZATION = 0.85;
+  private static final double RATE_INCREASE = 1.1;
+  private static final double RATE_DECREASE = 0.5;
+
+  /** Such a round trip shows a queue that no CPU utilization does, as in a tunnel or a host. */
+  private static final long QUEUEING_ROUND_TRIP_NANOS = MAX_DELAY_NANOS / 2;
+
   private final LoopContext context;
   private long delayNanos;
   private long meanDelayNanos;
@@ -46,6 +57,9 @@ public final class FrameBudget implements LoopComponent {
   private long messageCount;
   private double messageRate;
   private long aggregatedTickCount;
+
+  /** Multiplies the frame rate, up to that of the smallest cluster. */
+  private double rateFactor = 1;
 
   public FrameBudget(LoopContext context) {
     this.context = context;
@@ -89,6 +103,19 @@ public final class FrameBudget implements LoopComponent {
             : Math.max(roundTripNanos * 19 / 20, MIN_DELAY_NANOS / MAX_DELAY_ROUND_TRIPS);
   }
 
+  /** Called a few times a second, with the highest CPU utilization that frames add to. */
+  public void adjustRate(double utilization) {
+    if (utilization > SHORT_UTILIZATION || roundTripNanos > QUEUEING_ROUND_TRIP_NANOS) {
+      rateFactor *= RATE_DECREASE;
+    } else if (meanDelayNanos < MIN_DELAY_NANOS) {
+      // A sudden load must find a rate that is safe, not one that was never used.
+      rateFactor /= RATE_INCREASE;
+    } else if (utilization < SPARE_UTILIZATION) {
+      rateFactor *= RATE_INCREASE;
+    }
+    rateFactor = Math.clamp(rateFactor, 1, (double) getPeerCount() / MIN_PEER_COUNT);
+  }
+
   @Override
   public void tick(long tickNumber) {
     long nowNanos = context.getNowNanos();
@@ -117,9 +144,12 @@ public final class FrameBudget implements LoopComponent {
   }
 
   private long getMaxFrameRate() {
-    int peerCount =
-        Math.clamp(context.getGrid().getNodeCount() - 1, MIN_PEER_COUNT, MAX_PEER_COUNT);
-    return (long) context.getOptions().batching().maxFrameRate() * MAX_PEER_COUNT / peerCount;
+    long baseRate = context.getOptions().batching().maxFrameRate();
+    return (long) (rateFactor * baseRate * MAX_PEER_COUNT / getPeerCount());
+  }
+
+  private int getPeerCount() {
+    return Math.clamp(context.getGrid().getNodeCount() - 1, MIN_PEER_COUNT, MAX_PEER_COUNT);
   }
 
   /** Returns the frames of two hops per frame of one, at equal delay, if all nodes act alike. */

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
+import io.cedarleaf.tx.server.loop.messaging.FrameBudget;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.proto.HealthProbe;
 import java.time.Duration;
@@ -31,6 +32,9 @@ public final class HealthMonitor implements LoopComponent {
   /** TCP's minimum. A lossy link stalls for this long about once a second, which few probes see. */
   private static final long RETRANSMISSION_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** Above this, threads wait for a core. */
+  private static final double BUSY_CORE_UTILIZATION = 0.75;
+
   /** With such a delay, even a saturated loop is a better leader. */
   static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -38,12 +42,19 @@ public final class HealthMonitor implements LoopComponent {
   private final LoopEnvironment environment;
   private final LoopDisk disk;
   private final FrameBatcher frameBatcher;
+  private final FrameBudget frameBudget;
   private final Collection<ReplicaDriver> replicas;
   private final SlownessDetector detector = new SlownessDetector();
   private long intervalStartNanos;
   private long intervalLagNanos;
   private double utilization;
   private long diskWaitNanos;
+
+  /** See HealthProbe.utilization_percent. */
+  private int utilizationPercent;
+
+  /** The highest in the probe replies of this interval. */
+  private int peerUtilizationPercent;
 
   /** The share of the time for which the timer is overdue. */
   private double lagShare;
@@ -53,11 +64,13 @@ public final class HealthMonitor implements LoopComponent {
       LoopEnvironment environment,
       LoopDisk disk,
       FrameBatcher frameBatcher,
+      FrameBudget frameBudget,
       Collection<ReplicaDriver> replicas) {
     this.context = context;
     this.environment = environment;
     this.disk = disk;
     this.frameBatcher = frameBatcher;
+    this.frameBudget = frameBudget;
     this.replicas = replicas;
     intervalStartNanos = context.getNowNanos();
   }
@@ -119,7 +132,7 @@ public final class HealthMonitor implements LoopComponent {
     long lagNanos = context.getTimer().getLagNanos();
     diskWaitNanos = disk.pollDelayNanos();
     // The store's threads need much CPU time, and the log's thread almost none.
-    boolean mayWaitForCpu = environment.isShortOfCpu() && diskWaitNanos < MIN_BLOCKED_NANOS;
+    boolean mayWaitForCpu = environment.getCoreUtilization() > BUSY_CORE_UTILIZATION && diskWaitNanos < MIN_BLOCKED_NANOS;
     detector.addLocalSamples(
         Math.max(1, lagNanos), mayWaitForCpu ? disk.getSyncDelayNanos() : diskWaitNanos);
     intervalLagNanos += Math.max(0, lagNanos);
@@ -136,13 +149,14 @@ public final class HealthMonitor implements LoopComponent {
   private void receiveProbe(int sourceId, int group, HealthProbe probe) {
     long nowNanos = context.getTaskStartNanos();
     if (!probe.hasDelays()) {
-      HealthProbe reply = probe.toBuilder().setDelays(detector.getDelays()).build();
+      HealthProbe reply = probe.toBuilder().setDelays(detector.getDelays()).setUtilizationPercent(utilizationPercent).build();
       frameBatcher.sendMessage(sourceId, RecordKind.HEALTH_PROBE, group, reply);
     } else if (probe.getIncarnation() == context.getIdentity().incarnation()) {
       long roundTripNanos = nowNanos - probe.getSentNanos();
       if (environment.pollPacketLoss(sourceId)) {
         roundTripNanos = Math.max(roundTripNanos, RETRANSMISSION_TIMEOUT_NANOS);
       }
+      peerUtilizationPercent = Math.max(peerUtilizationPercent, probe.getUtilizationPercent());
       detector.addProbeReply(sourceId, roundTripNanos, probe.getDelays(), nowNanos);
     }
   }
@@ -165,6 +179,16 @@ public final class HealthMonitor implements LoopComponent {
     }
   }
 
+  /** A round of replication costs the peers as much, and those of a silent node get its leaders. */
+  private void adjustFrameRate(double loopUtilization, long nowNanos) {
+    utilizationPercent = (int) (100 * Math.max(loopUtilization, environment.getCoreUtilization()));
+    frameBudget.adjustRate(
+        detector.hasSilentPeer(nowNanos)
+            ? 1
+            : Math.max(utilizationPercent, peerUtilizationPercent) / 100.0);
+    peerUtilizationPercent = 0;
+  }
+
   private void finishInterval(long nowNanos) {
     double sample = environment.pollCpuUtilization();
     utilization += SMOOTHING_FACTOR * (sample - utilization);
@@ -172,6 +196,7 @@ public final class HealthMonitor implements LoopComponent {
     lagShare += SMOOTHING_FACTOR * (lagSample - lagShare);
     intervalLagNanos = 0;
     intervalStartNanos = nowNanos;
+    adjustFrameRate(sample, nowNanos);
     boolean wasSlow = detector.isSlow();
     detector.finishInterval(Math.max(sample, utilization), nowNanos);
     int loopIndex = context.getIdentity().loopIndex();

@@ -95,6 +95,16 @@ final class BatchingTest {
   }
 
   @Test
+  void raisesFrameRateOnlyWhileCpuIsSpareAndNothingQueues() {
+    assertThat(measureFrameRate(0.8, 12)).isLessThan(MAX_FRAME_RATE * 12 / 10);
+    assertThat(measureFrameRate(0.4, 16)).isGreaterThan(MAX_FRAME_RATE * 5 / 2);
+    assertThat(measureFrameRate(0.95, 8)).isLessThan(MAX_FRAME_RATE * 12 / 10);
+
+    roundTripNanos = MILLISECONDS.toNanos(20);
+    assertThat(measureFrameRate(0.4, 16)).isLessThan(MAX_FRAME_RATE * 12 / 10);
+  }
+
+  @Test
   void neverDelaysRoundsBelowFrameRate() {
     for (int roundCount = 0; roundCount < 1_000; roundCount++) {
       assertThat(pacer.tryStartRound()).isTrue();
@@ -194,6 +204,16 @@ final class BatchingTest {
       roundCount++;
     }
     return roundCount;
+  }
+
+  /** Returns the frames per second in the last of intervalCount intervals of 250 ms. */
+  private int measureFrameRate(double utilization, int intervalCount) {
+    for (int interval = 0; interval < intervalCount; interval++) {
+      frames.clear();
+      sendToAllPeers(250);
+      budget.adjustRate(utilization);
+    }
+    return 4 * frames.size();
   }
 
   /** Offers five times the frame rate. */

@@ -26,7 +26,6 @@ final class LoopTransactionEnvironment implements Environment {
   private final LoadGauge load;
   private final HealthMonitor health;
   private final LocalFrames localFrames;
-  private boolean lastMessageLocal;
 
   LoopTransactionEnvironment(
       LoopContext context,
@@ -115,8 +114,7 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public MutableDirectBuffer reserveMessage(
       int nodeId, int loopSelector, int length, boolean isLazy) {
-    lastMessageLocal = nodeId == identity.nodeId();
-    if (lastMessageLocal) {
+    if (nodeId == identity.nodeId()) {
       return localFrames.reserveRecord(RecordKind.TRANSACTION, loopSelector, length);
     }
     FrameBatcher.Urgency urgency = FrameBatcher.Urgency.NORMAL;
@@ -126,15 +124,5 @@ final class LoopTransactionEnvironment implements Environment {
     }
     return frameBatcher.reserveRecord(
         nodeId, RecordKind.TRANSACTION, loopSelector, length, urgency);
-  }
-
-  @Override
-  public long getLastFrameId() {
-    return lastMessageLocal ? NO_FRAME : frameBatcher.getLastFrameId();
-  }
-
-  @Override
-  public boolean isFrameUnsent(long frameId) {
-    return frameBatcher.isFrameUnsent(frameId);
   }
 }

@@ -5,7 +5,6 @@ import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
-import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -31,9 +30,6 @@ final class ReadSender {
 
     /** The next equal read that this one's call serves. */
     @Nullable ShardRead nextEqual;
-
-    boolean started;
-    long frameId = Environment.NO_FRAME;
 
     ShardRead(DistributedRead owner, int firstIndex, EncodedRead read) {
       this.owner = owner;
@@ -62,7 +58,6 @@ final class ReadSender {
           .knownTimestamp(timestampClient.getNewestTimestamp())
           .timeoutMillis(timeoutMillis);
       read.encodeCall(encoder);
-      frameId = started ? Environment.NO_FRAME : context.environment.getLastFrameId();
     }
 
     @Override
@@ -81,7 +76,6 @@ final class ReadSender {
   private final ShardRpcClient rpcClient;
   private final ReadCallEncoder encoder = new ReadCallEncoder();
   private final ArrayDeque<ShardRead> unsentReads = new ArrayDeque<>();
-  private final ArrayDeque<ShardRead> queuedReads = new ArrayDeque<>();
   private final Map<EncodedRead, ShardRead> unsentReadsByContent = new Object2ObjectHashMap<>();
 
   private int[] firstIndexByShard = {};
@@ -121,10 +115,7 @@ final class ReadSender {
   void sendRead(DistributedRead owner, int firstIndex, EncodedRead read) {
     var added = new ShardRead(owner, firstIndex, read);
     ShardRead first = unsentReadsByContent.putIfAbsent(read, added);
-    if (first == null || (first.started && !context.environment.isFrameUnsent(first.frameId))) {
-      if (first != null) {
-        unsentReadsByContent.put(read, added);
-      }
+    if (first == null) {
       unsentReads.add(added);
     } else {
       context.countEvent(Event.READ_SHARED);
@@ -136,13 +127,8 @@ final class ReadSender {
   void finishTurn() {
     while (!unsentReads.isEmpty()) {
       ShardRead first = unsentReads.remove();
+      unsentReadsByContent.remove(first.read);
       rpcClient.startCall(first.owner.client.shards[first.firstIndex], first);
-      first.started = true;
-      queuedReads.add(first);
-    }
-    while (!queuedReads.isEmpty() && !context.environment.isFrameUnsent(queuedReads.element().frameId)) {
-      ShardRead first = queuedReads.remove();
-      unsentReadsByContent.remove(first.read, first);
     }
   }
 

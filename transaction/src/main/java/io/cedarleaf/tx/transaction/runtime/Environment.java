@@ -9,8 +9,6 @@ public interface Environment {
   /** How long a lazy message may be held, not counting the wait for a tick. */
   long MAX_LAZY_DELAY_NANOS = 40_000_000;
 
-  long NO_FRAME = -1;
-
   int getNodeId();
 
   int getLoopIndex();
@@ -62,14 +60,4 @@ public interface Environment {
    * @param isLazy the message may wait to share a packet with a later one
    */
   MutableDirectBuffer reserveMessage(int nodeId, int loopSelector, int length, boolean isLazy);
-
-  /** Returns the ID of the frame in which the last reserved message waits, or NO_FRAME. */
-  default long getLastFrameId() {
-    return NO_FRAME;
-  }
-
-  /** Returns whether no byte of the frame has left this loop. False for NO_FRAME. */
-  default boolean isFrameUnsent(long frameId) {
-    return false;
-  }
 }

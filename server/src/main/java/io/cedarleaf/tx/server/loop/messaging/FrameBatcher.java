@@ -77,7 +77,6 @@ public final class FrameBatcher implements LoopComponent {
   private long nextTurnNanos;
 
   private long forwardedRecordCount;
-  private long lastFrameId = Environment.NO_FRAME;
 
   public FrameBatcher(LoopContext context, LoopEnvironment environment, FrameBudget budget) {
     this.context = context;
@@ -98,9 +97,7 @@ public final class FrameBatcher implements LoopComponent {
   public MutableDirectBuffer reserveRecord(
       int nodeId, RecordKind kind, int target, int length, Urgency urgency) {
     if (length > ChunkSender.MAX_SMALL_BYTES && kind != RecordKind.CHUNK) {
-      MutableDirectBuffer body = chunkSender.reserveRecord(nodeId, kind, target, length);
-      lastFrameId = Environment.NO_FRAME;
-      return body;
+      return chunkSender.reserveRecord(nodeId, kind, target, length);
     }
     Link link = getLink(nodeId);
     long nowNanos = context.getTaskStartNanos();
@@ -234,16 +231,7 @@ public final class FrameBatcher implements LoopComponent {
       link.dueNanos = dueNanos;
     }
     link.hasPayload |= kind != RecordKind.LINK;
-    lastFrameId = link.getFrameId();
     return link.frame;
-  }
-
-  public long getLastFrameId() {
-    return lastFrameId;
-  }
-
-  public boolean isFrameUnsent(long frameId) {
-    return frameId != Environment.NO_FRAME && getLink((int) (frameId >>> Integer.SIZE)).getFrameId() == frameId;
   }
 
   public void sendMessage(int nodeId, RecordKind kind, int group, MessageLite message) {
@@ -375,7 +363,6 @@ public final class FrameBatcher implements LoopComponent {
     budget.countFrame();
     environment.sendToNode(
         link.nodeId, link.frame.finishFrame(context.getNodeId(), getIntervalMicros()));
-    link.sentFrameCount++;
     link.sentNanos = context.getTaskStartNanos();
     if (link.hasPayload
         && ++link.unansweredFrameCount == MIN_UNANSWERED_FRAME_COUNT

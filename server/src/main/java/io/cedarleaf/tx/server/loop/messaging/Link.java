@@ -10,7 +10,6 @@ final class Link {
   final FrameWriter frame;
   long dueNanos;
   long sentNanos;
-  int sentFrameCount;
 
   /** The frame has a record other than a link message. */
   boolean hasPayload;
@@ -46,10 +45,6 @@ final class Link {
 
   /** The nodes whose records were forwarded to this one since it last refused a connection. */
   final BitSet originNodeIds = new BitSet();
-
-  long getFrameId() {
-    return (long) nodeId << Integer.SIZE | Integer.toUnsignedLong(sentFrameCount);
-  }
 
   Link(int nodeId, FrameWriter frame, long pastNanos) {
     this.nodeId = nodeId;

@@ -110,3 +110,28 @@ An earlier run at 24,000 on colder nodes failed 25 to 4,187 saves in every windo
 ## Decision
 
 1,500 frames per core, and eight round trips at the 70th percentile. That is meant to equal the bold row, but **was not itself run on real machines**. The bold row's p99 is 40 ms above the floor's; the goal is 25.
+
+## A rate that follows the spare CPU time
+
+On sixty real 4-core machines at 40,000 saves/s, the delay averaged 21 of at most 24 ms while 1.4 cores of each were idle. The median was 69 ms above the floor's. The rate above
+suits 2-core machines with a tunnel, and every other cluster paid for it. So it is now a minimum, and rises while CPU time is spare. The table of options rejected the machine's CPU time
+as the *cause* of a delay. Here it only removes delay, so a busy node waits no longer than before.
+
+`tools/growth/run nodes=60 shards=120 clients=20 rtt_us=2000 spread=1.5 period_ms=1000`, one deterministic run each. Cells are the save p50 / p99 in ms, and the mean loop's CPU. No request failed.
+
+| Further arguments | Second | Fixed rate | Own CPU time only | **Also the peers'** |
+|---|---|---|---|---|
+| `rate=40000 packet_us=30` | 3 | 50 / 66, 34% | 41 / 58, 45% | 43 / 60, 43% |
+| | 7 | Not run | 28 / 43, 73% | 30 / 45, 67% |
+| `rate=40000 packet_us=80` | 3 | 59 / 167, 61% | 55 / 178, 74% | Not run |
+| `rate=20000 cost=2 frame_rate=1500 packet_us=20 zone_loss=6` | 5 | 52 / 70 | 40 / 64 | 42 / 64 |
+| A zone is killed | 7 | 87 / 782 | 183 / 2,516 | 129 / 866 |
+| | 8 | 49 / 80 | 36 / **2,760** | 49 / 73 |
+| | 10 | 52 / 92 | 35 / **1,290** | 47 / 70 |
+
+- **The first version spent the slack that a failure needs.** After the loss of a zone, the viral counter's node stayed saturated, while the mean node kept its high rate. A node's delay does not limit
+  the replication rounds of its peers, which is the probable cause. A loop now also follows its peers' utilization, halves its rate instead of cutting it by a quarter, and does so when a peer falls silent. These three were not measured apart.
+- The gain costs up to twice the CPU time, and arrives about 4 s after the load. Up to five nodes already have the highest rate, and are unaffected.
+- **It was not run on real machines.** Those above were 65% busy, close to the threshold of 70%, so their gain may be small. A bottleneck outside the node's cores shows only in the round trip, which the simulation did not exercise.
+
+**One link for each pair of nodes was not built.** A frame belongs to one loop, without locks. Sharing it needs a handoff between threads for each record, in the path of small clusters too unless there are two designs.

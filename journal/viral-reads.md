@@ -80,3 +80,21 @@ The last column depends on whether the killed node was the home of an intent at 
 
 In a second profile with processes, on a machine as overloaded, the passes had 2.8% of the counter's loop. That loop used 0.73 cores, and the others 0.48 to 0.60; other changes
 of the loops lie between the two runs. The run committed 48,285 adds/s with no failure and verified, but its commit p99 was 856 ms, and the generator's lag voided it.
+
+## Merging more reads at the entry nodes
+
+On sixty real machines, the busiest node served six times the mean node's reads. Equal reads already share a call if they reach a loop in one turn. The commit "Let a read join an equal call whose frame has not left"
+extends that to the link interval. It delays nothing, and is strictly serializable for the same reason: the call leaves after all of its readers have arrived. **It gained too little, and was reverted.**
+
+`tools/growth/run nodes=60 shards=120 clients=60 rate=40000 packet_us=60 rtt_us=2000 spread=1.5 period_ms=1000`, in the fourth second:
+
+| | Read calls/s, all shards | The viral counter's loop | Read p50 / p99, ms | Save p50 / p99, ms |
+|---|---:|---:|---|---|
+| One turn | 92,193 | 63% | 45.8 / 106.4 | 48.9 / 72.5 |
+| Until the frame leaves | 87,533 | 61% | 45.1 / 107.1 | 48.4 / 72.2 |
+
+Merging per turn already limits the calls to the clients' packets, and the merged calls shared their frames anyway. Reads of several shards have different snapshots, and cannot merge at all.
+[Moving the loop's other leaders away](even-loops.md) gained far more. Ten times as many reads of the counter were not simulated.
+
+Two other designs were not built. A read that waits for the reply to an equal call would merge more, at up to twice its latency. Merging in the Java client would help a
+load generator, which sends thousands of such reads a second, but hardly an application server that sends sixty.

@@ -99,7 +99,9 @@ public final class GrowthProbe {
         stallDisk(cluster.getNode(getInt("stalled")));
       }
       if (index == getInt("zone_loss")) {
-        cluster.getNodes().stream().filter(node -> node.getId() % 3 == 1).forEach(SimulatedNode::kill);
+        cluster.getNodes().stream()
+            .filter(node -> node.getId() % 3 == 1)
+            .forEach(SimulatedNode::kill);
       }
       var saves = new Sample();
       var reads = new Sample();

@@ -116,7 +116,11 @@ public final class Node implements Closeable {
   public void reserveCores() {
     LoopGroup loopGroup = requireNonNull(loops);
     var reservation =
-        resources.register(new CoreReservation(loopGroup.getThreads().size(), loopGroup::isWarm, loopGroup::setSystemCoreUtilization));
+        resources.register(
+            new CoreReservation(
+                loopGroup.getThreads().size(),
+                loopGroup::isWarm,
+                loopGroup::setSystemCoreUtilization));
     requireNonNull(monitor).registerReservationMetric(reservation::isActive);
   }
 

@@ -39,9 +39,12 @@ public final class CoreReservation implements Closeable {
   private long permittingSampleCount;
   private volatile boolean active;
 
-  /** Changes all threads of the process, so only its one node may have this. utilizationListener gets the
-   * utilization of its cores by all processes, after each sample. */
-  public CoreReservation(int loopCount, BooleanSupplier isWarm, DoubleConsumer utilizationListener) {
+  /**
+   * Changes all threads of the process, so only its one node may have this. utilizationListener
+   * gets the utilization of its cores by all processes, after each sample.
+   */
+  public CoreReservation(
+      int loopCount, BooleanSupplier isWarm, DoubleConsumer utilizationListener) {
     this.loopCount = loopCount;
     this.isWarm = isWarm;
     this.utilizationListener = utilizationListener;

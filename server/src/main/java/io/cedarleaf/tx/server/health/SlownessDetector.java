@@ -95,7 +95,8 @@ public final class SlownessDetector {
 
   /** Returns whether a peer has answered no probe for one interval, and is not yet ignored. */
   public boolean hasSilentPeer(long nowNanos) {
-    return peersByNodeId.values().stream().anyMatch(peer -> nowNanos - peer.replyNanos > INTERVAL_NANOS);
+    return peersByNodeId.values().stream()
+        .anyMatch(peer -> nowNanos - peer.replyNanos > INTERVAL_NANOS);
   }
 
   public boolean isSlow() {

@@ -134,7 +134,9 @@ public final class NodeLoop implements AutoCloseable {
     localFrames = new LocalFrames(context, environment);
     linkMonitor =
         new LinkMonitor(context, frameBatcher, frameBudget, localFrames, this::handleNodeDown);
-    health = new HealthMonitor(context, environment, disk, frameBatcher, frameBudget, replicasByGroup.values());
+    health =
+        new HealthMonitor(
+            context, environment, disk, frameBatcher, frameBudget, replicasByGroup.values());
     var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
     var transactionEnvironment =
         new LoopTransactionEnvironment(

@@ -15,8 +15,8 @@ import java.util.Map;
  *
  * <p>The delay rises while the loop exceeds its frame rate, but only to a few measured round trips.
  * Where packets are cheap, round trips stay short, and so does the delay. Where they saturate a
- * core, a tunnel or a host, its queue lengthens them. The rate itself rises while the node has
- * CPU time to spare. See journal/frame-pacing.md.
+ * core, a tunnel or a host, its queue lengthens them. The rate itself rises while the node has CPU
+ * time to spare. See journal/frame-pacing.md.
  */
 public final class FrameBudget implements LoopComponent {
   static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(24);

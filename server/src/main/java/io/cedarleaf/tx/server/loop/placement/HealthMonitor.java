@@ -132,7 +132,9 @@ public final class HealthMonitor implements LoopComponent {
     long lagNanos = context.getTimer().getLagNanos();
     diskWaitNanos = disk.pollDelayNanos();
     // The store's threads need much CPU time, and the log's thread almost none.
-    boolean mayWaitForCpu = environment.getCoreUtilization() > BUSY_CORE_UTILIZATION && diskWaitNanos < MIN_BLOCKED_NANOS;
+    boolean mayWaitForCpu =
+        environment.getCoreUtilization() > BUSY_CORE_UTILIZATION
+            && diskWaitNanos < MIN_BLOCKED_NANOS;
     detector.addLocalSamples(
         Math.max(1, lagNanos), mayWaitForCpu ? disk.getSyncDelayNanos() : diskWaitNanos);
     intervalLagNanos += Math.max(0, lagNanos);
@@ -149,7 +151,11 @@ public final class HealthMonitor implements LoopComponent {
   private void receiveProbe(int sourceId, int group, HealthProbe probe) {
     long nowNanos = context.getTaskStartNanos();
     if (!probe.hasDelays()) {
-      HealthProbe reply = probe.toBuilder().setDelays(detector.getDelays()).setUtilizationPercent(utilizationPercent).build();
+      HealthProbe reply =
+          probe.toBuilder()
+              .setDelays(detector.getDelays())
+              .setUtilizationPercent(utilizationPercent)
+              .build();
       frameBatcher.sendMessage(sourceId, RecordKind.HEALTH_PROBE, group, reply);
     } else if (probe.getIncarnation() == context.getIdentity().incarnation()) {
       long roundTripNanos = nowNanos - probe.getSentNanos();

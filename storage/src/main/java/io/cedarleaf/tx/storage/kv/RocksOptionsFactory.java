@@ -104,9 +104,9 @@ final class RocksOptionsFactory {
             .setCompactionThreadLimiter(resources.compactionLimiter)
             .setTableFormatConfig(tableConfig)
             .setWriteBufferSize(MEMTABLE_BYTES)
-            // With one codec, RocksDB would move files to the last level with their deletions.
-            .setCompressionType(CompressionType.SNAPPY_COMPRESSION)
-            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+            // For all levels. With setCompressionType, RocksDB would move single files out of
+            // level 0 in place of the compaction that drops their deleted rows.
+            .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION))
             // 12 files cost seeks little, and compactions a third of what 4 do. Metadata rows,
             // which include staged values, die young and should not wait for so many.
             .setLevel0FileNumCompactionTrigger(table == Table.METADATA ? 8 : 12)

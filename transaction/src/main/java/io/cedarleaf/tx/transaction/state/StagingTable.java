@@ -118,7 +118,7 @@ public final class StagingTable {
   }
 
   private static int hashId(long idHigh, long idLow) {
-    return (int) ((idHigh ^ idLow) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - FILTER_BITS));
+    return (int) (((idHigh ^ idLow) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - FILTER_BITS));
   }
 
   private void countRow(StagedTransaction row, int sign) {

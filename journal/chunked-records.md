@@ -39,6 +39,8 @@ then never completed a commit of 1.5 MiB. A change of route reorders real chunks
 | A rebuild of 768 MiB in values of 8 MiB at 300 Mbit/s | 29 s, and 793 MiB sent |
 | A rebuild of 384 MiB at 400 Mbit/s from the only current node | 13 s |
 
+On loopback, six clients put values of 1 MiB at 57, 36, 28 and 58 MiB/s, against 54, 62, 50 and 36 with 0.7.0, in alternating runs. That machine was too busy to show a smaller difference than a half.
+
 **Deleted.** Frames are now at most 2 MiB, so connections need no `PartialFrameLimit` and skip nothing.
 
 **Cost.** A large record is copied once more at each end. After an idle second, one of 8 MiB needs four more round trips.

@@ -28,7 +28,7 @@ so the rows are not comparable in detail. The changes were not measured one by o
 | Two slots, no yielding | 3,000 | 55 to 70 | 25.6 s | 0 |
 | All changes | 3,000 | 124 to 148 | 37.2 s | 0 |
 
-The first two moved about 300 MiB, counted from their chunks: 10 and 33 MiB/s into the new node, from two senders. In the last row the loops lagged throughout, so the moves yielded.
+The first two moved about 300 MiB, counted from their chunks: 10 and 33 MiB/s into the new node, from two senders. The last row probably yielded for most of its time; the lag was not recorded.
 In simulated time, `MoveRateTest` moved one snapshot at 106% of the rate on four loops.
 
 **Not shown.** A wipe and rebuild at 5,000 saves/s failed no save even before the yielding, though the p99 rose from 43 to 261 ms. So no run shows that yielding prevents failed saves, and the threshold of 2 ms is a guess.

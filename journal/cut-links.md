@@ -29,6 +29,8 @@ Only the chosen ones were built.
 - Relays bridge most partial partitions, which would have taken those cases from the random simulation. Half of them now lose all link messages.
 - Raft's [demotion probe](trust-and-demotion.md) stays, for the time before a relay is found.
 
+One end does give up its leaders in a loaded cluster of three: see [drill.md](drill.md).
+
 ## Results
 
 In `CutLinkTest`, with one or both directions cut, no save fails and no leader changes. The slowest save of the first second takes under

@@ -13,4 +13,4 @@
 **Cost.** Beside one fast peer, a node is slow from 1.5 times the other peer's delay on, plus the tolerance.
 
 **Open.** At 70% of capacity on real machines, saves failed with 80 ms more round trip, with a cut link and around restarts. A simulation of a kill and a cold restart
-at that load failed no save. The simulation does fail saves at that load while a link is cut, when the goodput halves. `OverloadTest#failsNoSaveNearCapacityWhileALinkIsCut` is the expected failure. A node that is eight times slower failed saves in one of two variants, and a disk delay of 200 ms failed none. No fix has been tried.
+at that load failed no save. The simulation does fail saves at that load while a link is cut, when the goodput halves. `OverloadTest#failsNoSaveNearCapacityWhileALinkIsCut` is the expected failure. A node that is eight times slower failed saves in one of two variants, and a disk delay of 200 ms failed none. [drill.md](../drill.md) has four causes that are fixed since. At 60% the simulation fails no save in any event; that test, at 70%, still does.

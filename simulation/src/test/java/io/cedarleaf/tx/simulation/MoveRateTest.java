@@ -9,7 +9,6 @@ import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
-import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
@@ -23,9 +22,6 @@ class MoveRateTest extends ScriptedTest {
   private static final int VALUES_PER_SHARD = 24;
 
   @Test
-  @DetectsMutation(
-      name = "membership-copied-move",
-      rule = "A move that only waits for comparisons leaves its target to other moves.")
   void movesManyShardsToANewNodeNearTheRate() {
     SimulatedOperator operator = startLoadedCluster(/* shardCount= */ 32, VALUES_PER_SHARD);
     long startNanos = getNowNanos();

@@ -68,7 +68,6 @@ final class MoveConstraintTracker {
             report ->
                 !Sharding.getPlacement(map, report.getKey()).hasMove()
                     || nowTick - report.getValue() > WAIT_REPORT_TIMEOUT_TICKS);
-    // mutation membership-copied-move: delete statement
     copyReportTicksByGroup.keySet().forEach(constraints.copiedGroups()::set);
     waitsByGroup.keySet().forEach(space.transferredGroups()::set);
     waitsByGroup.forEach(

@@ -193,6 +193,7 @@ final class MovePlanner {
     // A move that waits for a node to return transfers nothing, and must not block a repair.
     if (isCountedMove(group)) {
       availableMoveCount -= weight;
+      // mutation membership-copied-move: replace condition with `true`
       if (!copiedGroups.get(group)) {
         listIncomingIds(group).forEach(nodeId -> incomingCounts[nodeId] += weight);
       }

@@ -61,6 +61,29 @@ class MovePlannerTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-copied-move",
+      rule = "A move that only waits for comparisons leaves its target to other moves.")
+  void startsAnotherMoveToATargetOnceOneIsCopied() {
+    createCluster(3, 30, 1);
+    joinNode(describeNode(3, 1));
+    IntStream.range(0, 5).forEach(_ -> map = planMoves());
+    assertThat(listMovingShards()).hasSize(4);
+
+    constraints.copiedGroups().set(listMovingShards().getFirst());
+    map = planMoves();
+
+    assertThat(listMovingShards()).hasSize(5);
+  }
+
+  private List<Integer> listMovingShards() {
+    return IntStream.range(0, map.getShardsCount())
+        .filter(shard -> map.getShards(shard).hasMove())
+        .boxed()
+        .toList();
+  }
+
+  @Test
   void rebuildsAMachineWithSeveralNodesOnOtherMachines() {
     createCluster(12, 60, 2);
     deadIds.set(0, 2);

@@ -84,6 +84,7 @@ The kill's 870 ms came from my script, which reported the refused connection bef
 | Observation | What is known |
 |---|---|
 | A kill at 60% failed 97,290 saves, and the next one none | Before the kill, that rate already had a p99 of 1.1 s. Two nodes then committed 3,400 to 7,800 of 7,000 saves/s, and as few as 840 once the backlog was 7 s old. Whether the machine or the backlog caused that drop is not known |
+| With all four fixes, a kill at 60%, which was about 8,800 saves/s, failed about 101,000 | The failover failed none, and its backlog was gone after 4 s. The failures began about 10 s after the kill, when the node restarted, and lasted 30 s. Other tests of mine started at about that time, on shared cores. I stopped the run before its history was checked. **Repeat this first on an idle machine** |
 | The p99 is high while a node restarts | The new JVM's warm-up and compilers share the machine with the other nodes and the generator. These runs cannot separate that from the product |
 | A wiped node was ready after 75 s, and the p99 reached 3.7 s | Its warm-up of 15 s starts only after the catch-up |
 | A fourth node with 12 replicas to receive was not balanced in 300 s at 2,500 saves/s | The load average was 120, and the build preceded the overlapped comparisons of moves. A later build moved 6 in 21 s at 1,000 saves/s |

@@ -40,6 +40,9 @@ at once on saturated loops, and 13 transfers prolonged that backlog. A cluster w
   simulation charges messages between nodes, but nothing for a leader's own work. The probe therefore charges 15 µs for each request. That value is an estimate.
 - **A cost in units of utilization overshot.** Near saturation the lag rises much faster than the work, so a gap of 0.5 moved six leaders where two were right. The cost now grows with the lag too.
 - **The most expensive group is not the hot shard.** In a small cluster it is the oracle, so the viral counter moved. Both now stay.
+- **A limit of 1.2 for every evacuation was too strict.** In a simulated drill at 60% of the capacity, a node whose disk took 200 ms kept all its leaders, and the p99 stayed at 490 ms; the old rule
+  reached 70 ms. What made the old rule harmful was a stall that had already ended. So a delay that lasts for 2 s without interruption permits a load of 1.8.
+  With `cost=4 rate=4500 slow_disk=0 period_ms=3000`, the third period went from 268 / 439 to 37 / 52 ms, and the short stall above still moved nothing.
 - Reverse moves are excluded by the rule itself, which `PlacementRuleTest` checks over all loads. The backoff per group remains for wrong estimates.
 
 ## Limits

@@ -94,7 +94,7 @@ extends that to the link interval. It delays nothing, and is strictly serializab
 | Until the frame leaves | 87,533 | 61% | 45.1 / 107.1 | 48.4 / 72.2 |
 
 Merging per turn already limits the calls to the clients' packets, and the merged calls shared their frames anyway. Reads of several shards have different snapshots, and cannot merge at all.
-[Moving the loop's other leaders away](even-loops.md) gained far more. Ten times as many reads of the counter were not simulated.
+[Moving the loop's other leaders away](even-loops.md) gained far more, on nine nodes. Ten times as many reads of the counter were not simulated.
 
 Two other designs were not built. A read that waits for the reply to an equal call would merge more, at up to twice its latency. Merging in the Java client would help a
 load generator, which sends thousands of such reads a second, but hardly an application server that sends sixty.

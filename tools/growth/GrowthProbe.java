@@ -36,6 +36,7 @@ public final class GrowthProbe {
           Map.entry("frame_rate", 3_000.0),
           Map.entry("down", -1.0), // A node that is killed before the load.
           Map.entry("stalled", -1.0), // A node whose disk stalls during the second period.
+          Map.entry("slow_disk", -1.0), // A node whose disk takes 200 ms from the second period on.
           Map.entry("zone_loss", -1.0), // The index of the period in which a zone is killed.
           Map.entry("periods", 4.0),
           Map.entry("period_ms", 4_000.0),
@@ -97,6 +98,9 @@ public final class GrowthProbe {
     for (int index = 0; index < getInt("periods"); index++) {
       if (index == 1 && getInt("stalled") >= 0) {
         stallDisk(cluster.getNode(getInt("stalled")));
+      }
+      if (index == 1 && getInt("slow_disk") >= 0) {
+        cluster.getNode(getInt("slow_disk")).setDiskDelay(Duration.ofMillis(200));
       }
       if (index == getInt("zone_loss")) {
         cluster.getNodes().stream()

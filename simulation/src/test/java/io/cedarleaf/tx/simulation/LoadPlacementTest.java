@@ -82,6 +82,21 @@ class LoadPlacementTest {
   }
 
   @Test
+  void evacuatesOntoSaturatedLoopsOnlyOnceTheDelayPersists() {
+    setCostFactors(4 * COST_FACTOR);
+    load.runLoad(5);
+    SimulatedNode slowNode = cluster.getNode((viralNodeId + 1) % 3);
+    long initialCount = load.getLeaderCount(slowNode.getId());
+    slowNode.setDiskDelay(Duration.ofMillis(200));
+    load.runLoad(2);
+    assertThat(load.getEventCount("slowness_detected")).isOne();
+    assertThat(load.getLeaderCount(slowNode.getId())).isEqualTo(initialCount);
+
+    load.runLoad(6);
+    assertThat(load.getLeaderCount(slowNode.getId())).isZero();
+  }
+
+  @Test
   void evacuatesABlockedDiskEvenOntoSaturatedLoops() {
     setCostFactors(5 * COST_FACTOR);
     load.runLoad(3);

@@ -7,6 +7,8 @@ final class DelayHistory {
   static final int PEER_FACTOR = 3;
   private static final int WINDOW_INTERVAL_COUNT = 16;
 
+  private static final int PERSISTENT_INTERVAL_COUNT = 8;
+
   /** A delay is excessive above PEER_FACTOR times the peers' delay plus this. */
   private final long toleranceNanos;
 
@@ -56,6 +58,13 @@ final class DelayHistory {
       previousNanos = currentNanos;
     }
     currentNanos = 0;
+  }
+
+  /**
+   * Returns whether each of the last PERSISTENT_INTERVAL_COUNT intervals had an excessive delay.
+   */
+  boolean isPersistent() {
+    return Integer.numberOfTrailingZeros(~excessiveBits) >= PERSISTENT_INTERVAL_COUNT;
   }
 
   /** Returns the last excessive delay if enough intervals of the window had one, and else 0. */

@@ -15,6 +15,9 @@ public record PlacementRule(double load, double cost) {
   /** Batches shrink when a loop has time, so a utilization near 1 alone is no saturation. */
   private static final double SATURATED_LOAD = 1.2;
 
+  /** The timer is then about 25 ms late, which is the least delay of a slow disk or network. */
+  private static final double MAX_EVACUATION_LOAD = 1.8;
+
   private static final double MIN_USEFUL_COST = 0.005;
   private static final double HOT_COST = 0.05;
 
@@ -38,9 +41,12 @@ public record PlacementRule(double load, double cost) {
 
   /**
    * Returns whether the target has room for the group of a slow loop. If isNeededForQuorum, commits
-   * wait for the slow loop under any leader, which justifies no busy target.
+   * wait for the slow loop under any leader, which justifies no busy target. Otherwise a persistent
+   * delay is worse than a saturated target.
    */
-  public boolean permitsEvacuation(double targetLoad, boolean isNeededForQuorum) {
-    return targetLoad + cost < (isNeededForQuorum ? LIGHT_LOAD + MARGIN : SATURATED_LOAD);
+  public boolean permitsEvacuation(
+      double targetLoad, boolean isNeededForQuorum, boolean isPersistent) {
+    double maxLoad = isPersistent ? MAX_EVACUATION_LOAD : SATURATED_LOAD;
+    return targetLoad + cost < (isNeededForQuorum ? LIGHT_LOAD + MARGIN : maxLoad);
   }
 }

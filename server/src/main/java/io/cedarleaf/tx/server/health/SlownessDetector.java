@@ -99,6 +99,13 @@ public final class SlownessDetector {
         .anyMatch(peer -> nowNanos - peer.replyNanos > INTERVAL_NANOS);
   }
 
+  /** Returns whether a delay has been excessive without interruption, unlike that of a stall. */
+  public boolean isPersistent() {
+    return cpu.isPersistent()
+        || disk.isPersistent()
+        || computeLinkMedian(link -> link.isPersistent() ? 1 : 0) > 0;
+  }
+
   public boolean isSlow() {
     return slowness.getResource() != Resource.NONE;
   }

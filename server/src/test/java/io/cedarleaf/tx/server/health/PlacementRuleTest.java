@@ -23,7 +23,8 @@ class PlacementRuleTest {
           }
           if (forward.relievesLoop(target)
               || forward.permitsReturn(target)
-              || forward.permitsEvacuation(target, /* isNeededForQuorum= */ false)) {
+              || forward.permitsEvacuation(
+                  target, /* isNeededForQuorum= */ false, /* isPersistent= */ false)) {
             assertThat(backward.isOverloaded()).isFalse();
           }
         }

@@ -104,6 +104,10 @@ public final class HealthMonitor implements LoopComponent {
     return getSlowness().getDelayMillis() >= NANOSECONDS.toMillis(MIN_BLOCKED_NANOS);
   }
 
+  boolean isPersistentlySlow() {
+    return detector.isPersistent();
+  }
+
   /** See {@link SlownessDetector#isFarFaster}. */
   boolean isFarFaster(int nodeId) {
     return detector.isFarFaster(nodeId);

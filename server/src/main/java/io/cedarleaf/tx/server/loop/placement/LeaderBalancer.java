@@ -238,7 +238,9 @@ public final class LeaderBalancer implements LoopComponent {
         || estimator
             .createRule(replica)
             .permitsEvacuation(
-                estimator.getPeerLoad(replica, nodeId), healthyCount <= voterIds.size() / 2);
+                estimator.getPeerLoad(replica, nodeId),
+                healthyCount <= voterIds.size() / 2,
+                health.isPersistentlySlow());
   }
 
   private boolean isMovable(ReplicaDriver replica) {

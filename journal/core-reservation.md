@@ -55,3 +55,9 @@ Two nodes on one machine would pin their loops to the same cores, and a thread o
 feedback controller. The condition can be read directly instead: the cores' time that is neither idle nor this process's belongs to others. The node reserves cores only while that is below an eighth, and undoes it within half a second.
 
 Linux lets any thread enter the idle class, but leaving it needs a privilege. A node that lacks it only sets affinities; the nearest measured row is the fifth.
+
+## The store's threads left the idle class
+
+A commit waits for point loads, and for room in the store's backlog, which the store's writes and RocksDB's flushes make. In the idle class, these threads get almost nothing while the cores are busy, which
+can [pass for a slow disk](even-loops.md). Since 80c120c36 they share the cores of the log and the port in the normal class. Compactions and the compiler stay in the idle class.
+**This change has not been measured by itself.** By the second table it may cost up to 1 ms at the median, and 5 ms at p99, when cores are not short.

@@ -34,6 +34,19 @@ one node made 82% of the refusals while the rule for load, which needed a utiliz
 On the nine uneven hosts, the p99 of reads ended at 47 ms instead of 177, and nothing moved in the last period. **The first 9 s were worse:** the load began
 at once on saturated loops, and 13 transfers prolonged that backlog. A cluster with a load below 0.6 behaves as before.
 
+With processes, `tools/benchmark/headline --users 300000 --warm-up-seconds 35 --phase-seconds 15` on 3 x 6 cores and a real disk, in three alternating runs of f43e4eb1c and 2ae0e78dc, all verified:
+
+| | Before, all up | After, all up | Before, one down | After, one down |
+|---|---|---|---|---|
+| Commit p50, ms | 102; 62; 13 | 167; 40; 16 | 21; 17; 19 | 15; 21; 34 |
+| Commit p99, ms | failed; 210; 229 | 2,376; 346; 469 | 124; 54; 110 | 55; 48; 78 |
+| Sync p99, ms | 48; 100; 134 | 239; 215; 235 | 5.6; 9.3; 16 | 4.6; 14; 24 |
+| The least busy loop, % | 49; 77; 62 | 75; 78; 89 | 63; 55; 24 | 73; 86; 88 |
+| Leaders evacuated | 32; 0; 14 | 14; 13; 0 | 12; 0; 0 | 0; 0; 0 |
+
+The loops are more even, and the p99 with a node down is lower in each pair. The all-up phase decides nothing, and its p99 was worse in two pairs: the shared disk stalled in every run, and the host withheld
+0.45 to 0.75 cores in all runs of the new rule and one of the old. Whether a phase was void was not recorded. These runs precede the higher limit for a persistent delay.
+
 ## Wrong guesses
 
 - **The first model showed the opposite.** With the simulation's own costs, one node that led everything was faster than two that shared the leaders: 8.8 against 14 ms at the median. The

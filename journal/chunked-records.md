@@ -39,6 +39,11 @@ then never completed a commit of 1.5 MiB. A change of route reorders real chunks
 | A rebuild of 768 MiB in values of 8 MiB at 300 Mbit/s | 29 s, and 793 MiB sent |
 | A rebuild of 384 MiB at 400 Mbit/s from the only current node | 13 s |
 
+Two later runs of the second case committed in 5.5 and 10.5 s, with 6 and 20 new leaderships. Of the 20, 14 were handovers by the balancer, which took nodes for slow. The other 6 were not traced, and may be elections.
+
+**Open.** When 30 nodes each forwarded commits of 31 MiB to one shard, 6 and 10 of 90 committed, against 20 in one run of 0.7.0; the rest timed out, and no node exited. The cause was not traced.
+A receiver without room does not tell the sender, which still sends the whole record.
+
 On loopback, six clients put values of 1 MiB at 57, 36, 28 and 58 MiB/s, against 54, 62, 50 and 36 with 0.7.0, in alternating runs. That machine was too busy to show a smaller difference than a half.
 
 **Deleted.** Frames are now at most 2 MiB, so connections need no `PartialFrameLimit` and skip nothing.

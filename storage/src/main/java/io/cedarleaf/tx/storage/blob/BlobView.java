@@ -102,6 +102,11 @@ final class BlobView implements View {
     }
 
     @Override
+    public byte @Nullable [] findLoadedValue() {
+      return BlobReference.decodePayload(storedValue, payloadLength) == null ? getValue() : null;
+    }
+
+    @Override
     public ValueChecksum getValueChecksum() {
       BlobReference blob = BlobReference.decodePayload(storedValue, payloadLength);
       if (blob == null) {

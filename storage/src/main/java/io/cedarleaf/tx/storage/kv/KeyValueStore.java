@@ -52,6 +52,11 @@ public interface KeyValueStore extends AutoCloseable {
 
     byte[] getValue();
 
+    /** Returns the value if that takes no further read, or else null. */
+    default byte @Nullable [] findLoadedValue() {
+      return null;
+    }
+
     /** Copies as much of the value as fits to buffer, and returns its whole length. */
     default int copyValue(byte[] buffer) {
       byte[] value = getValue();

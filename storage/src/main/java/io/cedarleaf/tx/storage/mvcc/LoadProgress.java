@@ -80,6 +80,11 @@ final class LoadProgress {
     }
 
     @Override
+    public byte @Nullable [] findLoadedValue() {
+      return cursor.findLoadedValue();
+    }
+
+    @Override
     public int copyValue(byte[] buffer) {
       recordProgress();
       return cursor.copyValue(buffer);

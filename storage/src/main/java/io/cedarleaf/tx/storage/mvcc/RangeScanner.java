@@ -44,6 +44,9 @@ final class RangeScanner {
   private final ReadResult.Builder result;
   private int skippedCount;
 
+  /** In a reverse scan, the value of the row that the cursor has left, if it was loaded. */
+  private byte @Nullable [] passedValue;
+
   RangeScanner(
       int group, View view, RecordReader reader, ScanRequest request, boolean listsAllKeys) {
     this.group = group;
@@ -109,7 +112,10 @@ final class RangeScanner {
       for (int stepCount = 0;
           stepCount < MAX_BACKWARD_STEP_COUNT && row != null && recordKey.containsRow(row);
           stepCount++) {
-        visibleRow = recordKey.getTimestamp(row) <= snapshot ? row : visibleRow;
+        if (recordKey.getTimestamp(row) <= snapshot) {
+          visibleRow = row;
+          passedValue = request.getKeysOnly() ? null : cursor.findLoadedValue();
+        }
         row = cursor.previous();
       }
       boolean needsSeek =
@@ -194,7 +200,7 @@ final class RangeScanner {
     }
     if (!isAtRow) {
       // Unlike the cursor, a lookup sees later deletions of rows.
-      byte[] value = view.getValue(Table.DATA, row);
+      byte[] value = passedValue != null ? passedValue : view.getValue(Table.DATA, row);
       // mutation scan-missing-row: replace statement with `value = value == null ? new byte[0] :
       // value;`
       if (value == null) {

@@ -12,7 +12,7 @@ import java.util.Optional;
 /**
  * Decides which file to empty next, and how fast; see journal/blob-collector.md.
  *
- * <p>A store may hold as much garbage as live bytes, and as much as its share of the available
+ * <p>A store may hold 1.5 bytes of garbage per live byte, and as much as its share of the available
  * space. The pressure is the ratio of its garbage to that limit, and the speed is a power of the
  * pressure. So garbage settles where the collector keeps up, and no amount of free space is
  * special.
@@ -25,11 +25,14 @@ final class CollectionPolicy {
 
   private static final double MIN_PRESSURE = 0.8;
 
-  /** Garbage that exceeds only the live bytes endangers no write, and so must cause no burst. */
+  /** The garbage limit per live byte. With ample space, room for garbage spares most copies. */
+  private static final double MAX_GARBAGE_RATIO = 1.5;
+
+  /** Garbage that exceeds only that limit endangers no write, and so must cause no burst. */
   private static final double MAX_LIVE_PRESSURE = 1.2;
 
   /** A file with at most this live share is cheap enough to collect at any pressure. */
-  private static final double CHEAP_LIVE_RATIO = 0.1;
+  private static final double CHEAP_LIVE_RATIO = 0.05;
 
   /** A fuller file frees too little for its copies, even on a full disk. */
   private static final double MAX_LIVE_RATIO = 0.9;
@@ -92,8 +95,8 @@ final class CollectionPolicy {
     totalLiveBytes = (long) liveBytes;
     double garbageBytes = sizeBytes - liveBytes;
     double spaceBytes = 1 + limitSpace(availableBytes + retiredFiles.sumSizeBytes());
-    pressure =
-        Math.max(Math.min(garbageBytes / liveBytes, MAX_LIVE_PRESSURE), garbageBytes / spaceBytes);
+    double livePressure = garbageBytes / (MAX_GARBAGE_RATIO * liveBytes);
+    pressure = Math.max(Math.min(livePressure, MAX_LIVE_PRESSURE), garbageBytes / spaceBytes);
     sweepSpeed = Math.clamp(2 * sizeBytes / Math.min(liveBytes, spaceBytes), 2, MAX_SPEED);
   }
 

@@ -64,7 +64,7 @@ class BlobCollectorTest extends BlobFixture {
                 });
     store = new BlobStore(base, new BackgroundTasks(environment));
     ByteString value = ByteString.copyFrom(new byte[16 << 10]);
-    for (long row = 0; row < 1_024; row++) {
+    for (long row = 0; row < 2_048; row++) {
       store.write(new WriteBatch().addPut(Table.DATA, createKey(row), value));
       if (row % 4 != 0) {
         store.write(new WriteBatch().addDelete(Table.DATA, createKey(row)));

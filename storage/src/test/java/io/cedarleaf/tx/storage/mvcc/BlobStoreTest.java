@@ -97,11 +97,11 @@ class BlobStoreTest extends BlobFixture {
 
   @ParameterizedTest(name = "lowSpace={0} restarts={1} usesLog={3}")
   @CsvSource({
-    "false, false, 2.4, false",
-    "false, true, 2.4, false",
+    "false, false, 2.9, false",
+    "false, true, 2.9, false",
     "true, false, 1.5, false",
-    "false, false, 2.4, true",
-    "false, true, 2.4, true"
+    "false, false, 2.9, true",
+    "false, true, 2.9, true"
   })
   void boundsFileSizesByLiveSize(
       boolean lowSpace, boolean restarts, double maxRatio, boolean usesLog) throws IOException {

@@ -34,6 +34,9 @@ class LongKeyTest {
                 64 << 20, RocksResources.DEFAULT_MAX_FILE_AGE, 512 * MAX_FILE_BYTES);
         var store = RocksStore.open(directory, resources);
         var _ = store.getIoBudget().suspendPacing()) {
+      store.flush(); // Writes the file of the metadata table.
+      int metadataFileCount = listTableFiles(store).size();
+      List<Path> flushedFiles = List.of();
       for (int flush = 0; flush < COMPACTED_FLUSH_COUNT; flush++) {
         var batch = new WriteBatch();
         for (int item = 0; item < 60; item++) {
@@ -42,23 +45,27 @@ class LongKeyTest {
           batch.addPut(Table.DATA, key.putInt(KEY_BYTES - 4, flush).array(), VALUE);
           batch.addPut(Table.DATA, key.putInt(KEY_BYTES - 8, 1).array(), VALUE);
         }
+        flushedFiles = listTableFiles(store);
         store.write(batch);
         store.flush();
       }
-      // The compaction compresses the rows.
-      while (store.getFileBytes() > MAX_FILE_BYTES * 2) {
+      while (flushedFiles.stream().filter(listTableFiles(store)::contains).count()
+          > metadataFileCount) {
         Thread.sleep(20);
       }
 
-      List<Path> files =
-          store.mapFileChecks(() -> false).keySet().stream()
-              .filter(file -> file.toString().endsWith(".sst"))
-              .toList();
+      List<Path> files = listTableFiles(store);
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         assertThat(readIndexBytes(file)).isLessThan(2 * MAX_FILE_BYTES);
       }
     }
+  }
+
+  private static List<Path> listTableFiles(RocksStore store) {
+    return store.mapFileChecks(() -> false).keySet().stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .toList();
   }
 
   private static long readIndexBytes(Path file) throws RocksDBException {

@@ -129,7 +129,8 @@ public final class NodeLoop implements AutoCloseable {
     var assembler =
         new ChunkAssembler(
             context, frameBatcher, environment.getFrameAllocator(), this::routeAssembledFrame);
-    var pacer = new ReplicationPacer(context, frameBudget);
+    var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
+    var pacer = new ReplicationPacer(context, frameBudget, load);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
     linkMonitor =
@@ -137,7 +138,6 @@ public final class NodeLoop implements AutoCloseable {
     health =
         new HealthMonitor(
             context, environment, disk, frameBatcher, frameBudget, replicasByGroup.values());
-    var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
     var transactionEnvironment =
         new LoopTransactionEnvironment(
             context, environment, frameBatcher, assembler, localFrames, load, health);

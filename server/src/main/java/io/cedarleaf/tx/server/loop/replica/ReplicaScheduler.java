@@ -54,7 +54,7 @@ public final class ReplicaScheduler {
         waitingLeaders.add(replica);
       }
     }
-    if (!waitingLeaders.isEmpty() && pacer.tryStartRound()) {
+    if (!waitingLeaders.isEmpty() && pacer.tryStartRound(waitingLeaders.size())) {
       waitingLeaders.forEach(ReplicaDriver::startRound);
       waitingLeaders.clear();
     }

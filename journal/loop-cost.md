@@ -75,3 +75,37 @@ The pause goal of 5 ms is still missed.
 
 The loops allocate about 4.6 KB per save in the driver, from 5.3. Above 3 KB of it is the objects that track a request, with no site above 300 bytes: seven `Responder`s, three each of `Intent` and
 `ClientRequest`, and the calls. They have several owners, so they were not pooled ([reused-memory.md](reused-memory.md)).
+
+## A second pass, for 0.8.0
+
+The goal was 70 µs per save, from about 90 on saturated loops. **It is missed.** Beside [decoding each record once](record-decoding.md) and [fewer entries](group-cost.md), this pass gained about 6% in the driver.
+The method is that of [group-cost.md](group-cost.md#method). Each figure is one comparison on a shared core, and none is confirmed alone on an idle machine.
+
+| Change | CPU per save | Verdict |
+|---|---|---|
+| The end of a turn visits only the leaders that have work; fewer temporary objects | -1.5%, and 150 bytes less | Kept. The visits grew with the shard count |
+| The record index verifies a block or a previous version where it uses one, not in each lookup | -2.3%, -2.8% | Kept, with the same protection |
+| One SHA-256 and one entry checksum per loop; the newest term and membership without a list; no search of the call fence for a newer call | -0.4%, -1.9% | Kept with the next row |
+| A counting filter before each table of staged transactions, which is what `IdTable.findSlot` mostly searched | -2.1%, 0.0% | Kept: the two rows together gave -2.5% and -1.9% |
+
+These prototypes give upper bounds:
+
+| Prototype | CPU per save | Why it was not built |
+|---|---|---|
+| No SHA-256 at all: no fingerprint, and a weak hash of keys | -5.2% | About half is the fingerprint, the only part that another thread could compute. That thread would have to decode and encode each commit again, for more CPU than the loop saves. A weak hash lets a client construct a wrong answer |
+| No verification of entries, steps, proposals and the index | -5.8% | They prevent wrong answers. The index's row above took about two fifths of this |
+| The parallel collector, for its cheaper write barrier | -4.2% | Its full collections stop the node |
+| Netty's older pooled allocator, without accessibility checks | -1.2%, and 300 bytes more | Within the noise |
+| No concurrent refinement in G1 | +0.6% | |
+
+Two more ideas ended at a profile of real nodes, on a saturated machine. **Responses** took 2.2% of a loop, mostly the copy of a read's value, which must happen there because the value is valid only during the call.
+**Socket writes** took 2.6% and all system calls 7%; a loop already writes once per peer, and wakes each stream once, in a turn. Those shares grow as turns shorten, but [spacing turns](group-cost.md#the-cost) delays every hop.
+
+The profile is as flat as before: no method has more than 4%, and the top ones are the first touch of cold memory.
+
+### Allocation
+
+One find was a defect. A loop listed the directory of marks that it shares with its siblings, never saw their `new` marks end, and so formatted the name of every possible mark in each tick of a cluster's first process.
+
+With a node down, the driver's loops allocate 4.3 KB per save without staged saves, and 5.7 KB with `cedarleaf`'s 5%: a staged save allocates about 30 KB, in Protocol Buffers and copies of its note.
+The rest is the objects that track a request, with no site above 350 bytes. **The goal of 5 KB is missed.** It needs staging in the flat encoding that commits use, and pooled requests.

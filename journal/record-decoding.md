@@ -15,3 +15,8 @@ record, and parsed each Protocol Buffers body from a copy, which its handler the
 
 `WireValidator` derives the walk from the message's descriptor, so a new field needs no change. `WireValidatorTest` sets each byte of a result to each value, and requires that the generated parser accepts whatever the walk accepts.
 `SaveAllocationTest` runs three real nodes in one process, and fails if their loops allocate as much as one more copy of a note.
+
+## Result
+
+`headline` on 3 x 6 cores allocated 9.6 to 10.8 KB per save with all nodes up, and 7.9 to 8.6 KB with one down, in six short runs. Release 0.7.0 had 18 to 19 and 15.5 in longer ones, so this is no alternating comparison.
+The check now takes 2 to 3% of a loop, which includes the first touch of each record.

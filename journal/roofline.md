@@ -34,9 +34,37 @@ The first [final run](../docs/performance.md#headline), all nodes up, against a 
 So about 120 µs buy latency with smaller batches, and are spent only while cores are free. Of the other 200, the parts above explain about a quarter. The largest remainder is
 the loops' 100 µs, whose profile is flat and waits on memory.
 
+## The loops at 0.8.0
+
+The budget of a save on the loops, at 40,000 saves/s with one node down, in µs:
+
+| | 3 x 6 cores, six loops | 3 x 4 cores, four loops |
+|---|---:|---:|
+| Available | 150 | 100 |
+| The goal, at 70% utilization | 105 | 70 |
+| Used by saturated loops at 0.7.0 | | About 90 |
+| Used with [spaced entries](group-cost.md#real-nodes), before the [second pass](loop-cost.md#a-second-pass-for-080), on a RAM disk | 129 to 133 | Not measured |
+
+Utilization is no measure of headroom: a loop with spare time makes shorter turns, and stays 80 to 90% busy. What counts is the cost at saturation, c. A commit takes its two syncs, two waits for a round,
+and about 17 turns of F / (1 - c / available), where F is [a turn's fixed cost](group-cost.md#the-cost). The measured p50 of 9 to 15 ms thus means turns of about 0.4 to 0.7 ms, and a p99 of 25 ms permits 1.3 ms.
+A loop with 15% more load than the others has, by that formula, turns that are about 40% longer at c = 100.
+
+The profile of real loops with a node down, on a saturated machine at 10,000 saves/s and 0.35 entries per save:
+
+| Part | Share |
+|---|---:|
+| Calls and replies: validations, commits, reads and resolutions | 35% |
+| Applying entries, of which rows, the index and the value cache are 8 | 24% |
+| System calls | 7% |
+| Ticks and checkpoints, which are per second and so less at 40,000 saves/s | 8% |
+| Decoding, checking and admitting requests | 6% |
+| Writing entries to the log and to frames | 4% |
+| Across those: CRC-32C, copies, SHA-256 | 4%, 7%, 3% |
+
 ## What is left to try
 
-1. **Fewer bytes,** or a disk for each node. Nothing else can fix the p99 on this machine.
-2. **3 x 4 cores** fail with a third of their cores idle, and `zipf` fails at 74,000 saves/s where `viral` holds. Neither has been profiled.
-3. A flat layout of a replica's state, and pooled request objects, which are 3 of the 9 KB that a save allocates.
-4. The growth of resident memory over 30 minutes, and the slower restarts.
+1. **Fewer bytes,** or a disk for each node, where the disk stalls.
+2. **Fewer hops.** They multiply every cost of a turn.
+3. A flat layout of a shard's transaction state. It is most of what six shards still save against 60.
+4. Staging in the flat encoding, and pooled request objects, which are 1.4 and 3 KB of a save's allocation.
+5. The growth of resident memory over 30 minutes, and the slower restarts.

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop.messaging;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 
@@ -8,9 +9,9 @@ import io.cedarleaf.tx.server.loop.context.LoopEvent;
  * Limits how often the leaders of one loop replicate. A round costs packets, wake-ups and a log
  * sync on three machines whatever it carries, so a loop at its frame rate makes fewer, larger ones.
  *
- * <p>Likewise, an entry has a fixed cost on each replica, and a short turn finds only
- * one command for each shard. So a busy loop limits its rate of entries, which makes their cost
- * independent of the number of shards. See journal/group-cost.md.
+ * <p>Likewise, an entry has a fixed cost on each replica, and a short turn finds only one command
+ * for each shard. So a busy loop limits its rate of entries, which makes their cost independent of
+ * the number of shards. See journal/group-cost.md.
  */
 public final class ReplicationPacer {
   /** A loop has few replication links, and every commit waits for them twice. */

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -103,8 +104,10 @@ class IoBudgetTest {
     budget.updateRates(databaseBytes);
   }
 
+  /** The value is incompressible, so that a table file is at least as large. */
   private static WriteBatch createPut(long key, int valueBytes) {
-    return new WriteBatch()
-        .addPut(Table.DATA, Longs.toByteArray(key), ByteString.copyFrom(new byte[valueBytes]));
+    byte[] value = new byte[valueBytes];
+    new SplittableRandom(key).nextBytes(value);
+    return new WriteBatch().addPut(Table.DATA, Longs.toByteArray(key), ByteString.copyFrom(value));
   }
 }

@@ -70,6 +70,23 @@ The commit took 32 ms at p50. **The p99, which is the slowest of a few dozen, wa
 
 Only the watch clearly grows with the size, since it passes every key of its range. Through the Java client and gRPC, p50 was 1.4 ms for `log_forward`, 4.4 ms for `delete_small_range` and 1.0 ms for `one_watch`. `expiring_save` made 10,816 saves/s, after 12,852 for `save`.
 
+## On an idle machine
+
+`tools/benchmark/paths page_first page_last page_first_reverse page_last_reverse unbounded_add bounded_add quota_race delete_large_range many_watches`, with default options,
+three times at `d4a5146b` on an otherwise idle 32-core machine. That commit precedes the change to reverse scans. The host withheld about 1.5 cores in the third run.
+
+| Path | Result |
+|---|---|
+| Page, first and last, p50 in ms | 2.05; 1.28; 2.18 and 1.06; 0.95; 1.56 |
+| The same in reverse | 2.58; 1.93; 2.49 and 1.79; 1.48; 1.98 |
+| Unbounded adds/s | 55,527; 58,543; 48,422 |
+| Adds/s far from the bound | 57,219; 52,215; 57,260, which is 103%, 89% and 118% |
+| Deleting 100,000 items, p99 in ms | 45; 25; 24 |
+| 100,000 watches, p99 in ms | 2.8; 2.5; 4.1 |
+
+Range deletions and watches meet their targets here. The pages do not show theirs: the slowest took 1.6 to 2.4 times as long as the fastest. The first path of each order
+used 1.6 to 4.7 times the CPU of the second, so the JIT compiler was probably still at work. The pages need a longer warm-up, and a run with the reverse scan's change.
+
 ## Not measured
 
-The headline before and after these steps, and all of the above on an idle machine.
+The headline directly before and after these steps.

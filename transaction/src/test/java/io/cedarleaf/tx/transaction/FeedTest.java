@@ -188,6 +188,20 @@ class FeedTest extends Scenario {
         .containsExactly(10L);
   }
 
+  @Test
+  void everySnapshotRecordOfLogHasItsVersion() {
+    commit(HOME, append(KEY, OLD));
+    long version = commit(HOME, append(KEY, NEW));
+    options.setIncludeSnapshot(true);
+    createFeed();
+    request.setSizeBytes(1);
+
+    assertThat(readPagesToEnd())
+        .flatExtracting(FeedPage::getRecordsList)
+        .extracting(record -> record.getVersion().getTimestamp())
+        .containsExactly(version, version);
+  }
+
   @ParameterizedTest
   @CsvSource({"k, l", "'', ''", "k\uD7FF, k\uE000", "k\uDBFF\uDFFF, l", "\uDBFF\uDFFF, ''"})
   void rangeDeletionHasBoundsAndComesFirst(String prefix, String expectedEnd) {

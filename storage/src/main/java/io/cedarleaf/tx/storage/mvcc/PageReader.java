@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.storage.mvcc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -53,7 +55,9 @@ final class PageReader {
           == RecordKey.TOMBSTONE) {
         row = cursor.seek(recordKey.createEnd());
       } else if (type == RecordKey.LOG_ENTRY || type == RecordKey.TRIM) {
-        KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);
+        // If the page continues a log, row is older than the log's version.
+        byte[] versionRow = requireNonNull(reader.seekVersion(recordKey, snapshot));
+        var record = RecordReader.describeRow(recordKey.decodeKey(), recordKey, versionRow);
         row = readLog(record, cursor, recordKey, row, snapshot);
       } else {
         addRecord(reader, recordKey, row);

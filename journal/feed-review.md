@@ -1,0 +1,50 @@
+# Review of feeds, archives and the new steps
+
+## Problem
+
+Change feeds, continuous backups, range deletions, trims, expiry and watches were written at the same time, and each had only its author's tests. This review looked for lost data and wrong answers where they combine.
+
+## Method
+
+Five HTTP writers ran for about 75 s on three real nodes with 4 shards. They sent 3,185 random transactions over 108 keys, of which 2,809 committed. The transactions had every writing step, often several on one key, and a quarter were staged. One node and the backup, twice, were killed with SIGKILL. The reference was a read of all keys about every 0.7 s, with values, versions, log positions and `expires_at`. So the review compares feeds and archives with reads, and does not check the reads themselves. Each case ran once, and the scripts were not kept.
+
+| Test | Result |
+|---|---|
+| Replay of a feed, and of two feeds with snapshots that were created under load, one with 3 parts | Equal at all 222 comparisons, apart from the wrong version below |
+| Two of them again, after the snapshot lifetime and a node's restart | The same transactions and records |
+| Two watches, against a scan at each reply's snapshot | Equal in all 654 replies |
+| `export --at` at 16 times, from two full backups | Equal |
+| `restore --at` into 3 shards | Equal, apart from values whose TTL had passed |
+| Resending 1,938 committed and 258 aborted IDs after it | The first timestamp or reason each time, and no write |
+| A range deletion of 60,000 keys with later writes into it, a trimmed log of 8,000 entries, two 8 MiB values, and deltas whose sum overflows | `export --at`, `restore --at` and a full restore equal a live export. A feed that was created while the range was pending had the right snapshot |
+| Resending a check, an empty trim, a status query's abort and a staged commit after a restore | The first outcome. One that was only staged at that time gets `STEP_MISSING` |
+| The source's `changed_since` on a restored cluster | `lists_all_keys`, with content |
+| A continuous backup of the new cluster that runs during its restore | It records a gap, and writes a full backup |
+| Two backups on one archive, whose feed is deleted | Both record the gap and continue. `--verify` passes |
+| A feed beyond its maximum lag | `FEED_EXPIRED` |
+| `--at` with three offsets, a local zone, and both ends of the interval | Accepted, at the right time. Times outside the interval and Unix seconds are refused |
+| A change file that is missing, empty, truncated, altered or replaced; a page file that is altered or missing | `export` and `--verify` fail with the file's name, and export nothing |
+
+## A wrong version
+
+When a log spanned pages of a feed's snapshot, each later record had the timestamp of its own newest entry as its version. A consumer that stored each record's version ended with a stale one, and a condition with it would conflict. Restores were right, since they use the newest part. The history checker missed it, because it also takes the first part's version. `PageReader` now seeks the version for each part, which costs one seek per log. `FeedTest.everySnapshotRecordOfLogHasItsVersion` fails without that.
+
+## Open, and no loss
+
+Observed:
+
+- `--verify` exits with 0 if the oldest full backup's manifest is missing. It reports the shorter interval, but does not name the file.
+- An archive without `archive.json` is refused for lacking `manifest.json`, which is the wrong name.
+- An abort that is restored from a change file has its status and reason, but no conflicts or message. A cluster erases those after an hour anyway.
+
+By reading only:
+
+- A killed full backup keeps its files until a complete one that is newer becomes the oldest, which takes about `--keep`. A backup that is killed repeatedly can so fill the target. The files of a killed *first* backup were deleted after the next, as tested.
+- If the newest change files are lost, nothing shows it: `restore` takes the newest remaining time, and prints it.
+- If a full backup at or below the restored time completes between an interrupted restore and its rerun, the rerun selects that one, and is refused as another backup.
+- A damaged full backup blocks its times, although an older one and the change files could restore them.
+- If all disks of a cluster return to old copies, the feed still exists, and the archive joins the two histories without a gap.
+
+## Not tested
+
+Object stores, the Java and TypeScript feed clients, the PostgreSQL example, lost values in a feed, full disks, accepted losses and deletion by `--keep`. The rights of tokens were only compared with `Permission`, which matches the documentation.

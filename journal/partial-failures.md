@@ -23,7 +23,7 @@ Failed saves of about a million in each fault, and up to the next one. The load 
 | The viral counter's node starved of CPU | | | 194,624 |
 
 **The columns are not comparable.** From attempt 2 on, one replica of the viral counter had a contended host: 27% steal time in one sample, and
-13% over the whole session against 1 to 4% on the others. In attempt 1, p99 stayed within 1.25 times the healthy one under loss and cut links.
+13% over all attempts against 1 to 4% on the others. In attempt 1, p99 stayed within 1.25 times the healthy one under loss and cut links.
 
 ### 1. Eviction oscillated
 

@@ -210,7 +210,7 @@ files were not tried on 0.2.0. The checker also detects five more corruptions of
 | 1 | **6000309** | 3 | 60 | 24 | 365,789 | 395,568 | 106,506 | 32,424 | 0 |
 
 The first two were development runs of the new faults, and only the first ran its corruptions. The third detected all 17.
-The last is the one run after the round's last changes; its corruptions had not finished when this was recorded. Its earliest expiry
+The last is the one run after the last changes; its corruptions had not finished when this was recorded. Its earliest expiry
 came 2.3 s after a snapshot's 60 s, and 2.0 s after a staged step's lifetime. `curl-check` passed its 79 requests at that commit.
 Later commits, among them changes to the freeing of files and to the log's share of the disk, were not checked.
 

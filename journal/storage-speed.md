@@ -118,7 +118,7 @@ comparable with those above.
 
 ### Result
 
-One commit without and with all changes of this round, alternately, three runs each on an idle machine. The rows ran
+One commit without and with all these changes, alternately, three runs each on an idle machine. The rows ran
 concurrently on separate cores, the clusters on one disk. The first old run waited 43 s for its host. The clusters
 ran `cedarleaf` with preloaded users, one loop per node, 30 s of warm-up and 45 s of measurement, and verified.
 

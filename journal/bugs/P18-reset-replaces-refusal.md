@@ -1,6 +1,6 @@
 # P18: a stream reset replaces a refusal over HTTP/2
 
-**Found by** the lead engineer, a model, while looking for the cause of an intermittent failure of `SecureClusterTest`.
+**Found by** a model, while looking for the cause of an intermittent failure of `SecureClusterTest`.
 
 **Symptom.** With an unknown token, 37 of 3,000 `POST /v1/read` requests of the JDK's HTTP client ended with `RST_STREAM`, not with 401: 1 of 1,500 with a body of 100 bytes, and 36 of 1,500 with 100 KB.
 

@@ -11,7 +11,7 @@ CI on a machine without Chromium or ruff is the test. The fix costs nothing.
 |---|---|
 | Slow HTTP readers | A bug: X11 |
 | A refused staging request "changed nothing", or "may have staged all" | The Java page describes a call with resends, of which an earlier one may have been unanswered. Leftover intents were a bug: W31 |
-| A status query is "always" final | No system can answer without the home's majority, as the brief says. The data model now names that case |
+| A status query is "always" final | No system can answer without the home's majority. The data model now names that case |
 | `ID_REUSED` for an ID that was aborted before any commit | Wording: such an ID has no steps to compare, and stays `ABORTED` |
 | The metadata group after the loss of three of five nodes | Wording: one at a time |
 | A voter behind a cut link "receives no entries" | Outdated since the detours |

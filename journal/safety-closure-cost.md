@@ -20,3 +20,5 @@ Row checksums alone cost 1.7% in a benchmark of the store. All four designs stay
 
 **What these runs cannot show.** The disk stalled in all six, and the p99 follows the sync's. It was worse in all three later runs, although they wrote no more;
 the cause was not isolated. A stall also makes batches larger, which lowers both CPU and bytes per save, so a cost of a few percent needs a RAM disk to be seen.
+
+**With all designs.** At `477ed50c`, `bin/cedartx demo` and 50 s of `cedarleaf` at 2,000 saves/s each ran through a SIGKILL and a restart of one of three nodes. No save failed, and both passed verification.

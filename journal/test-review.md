@@ -317,3 +317,19 @@ A model that wrote none of aafca23a..48eb7512 read each test, harness and patch 
 
 The manual of 0.6.0 was compared with the promises of 0.4.0. It described several open bugs as if they were designed limits, and now links each to its known issue. No limit of a fixed bug was found.
 Two fixes of safety cost availability that 0.4.0 had: W26 for a client with a silent endpoint that no map lists, and L21 for two voters that restart beside a demoted one, one of them from an old copy.
+
+## Tests that changed with the budgets, the health reports and the new steps
+
+A model that had written none of these changes read them, without running them. These lost strictness, and are not yet restored:
+
+| Test | Lost | To restore it |
+|---|---|---|
+| `DispatcherTest`, and the TypeScript partition tests | The mocks now report their isolation | Keep one node that answers only probes, without that report |
+| `RemoteCallLimitTest`, `LeaderIntentLimitTest` | The bound for several homes | Repeat it with long keys from two homes |
+| `StalledCommitTest` | The mutant `memory-stalled-staged-commit` | Mark the rule again |
+| `SaveNoteTest`, `SecureClusterTest` | They poll `/readyz`, since a busy machine makes a node slow | Accept only slowness as the reason |
+| `ShardStateTest` | It ignores every `set*` call | List their names |
+| `SimulationTest` | No test asserts the events `feed_expired` and `large_record_dropped` | Assert both |
+| `BackupWorkload`, `FeedChecker` | They exempt expiry commits and due values | Pass both to `ExpiryChecker` |
+
+`BlobStoreTest#boundsFileSizesByLiveSize` went from a factor of 2.4 to 2.9 with the [less eager collector](written-bytes.md), whose documented bound rose.

@@ -546,12 +546,18 @@ class DispatcherTest {
     cluster.advanceMillis(1_000);
 
     cluster.sends.clear();
-    cluster.handler = request -> request.hasStage() ? null : COMMITTED;
+    cluster.handler = request -> request.hasStage() || request.hasRead() ? null : COMMITTED;
     for (int index = 0; index < 100; index++) {
       var unused = client.stage(ID, index, STEPS.get(0));
     }
     cluster.advanceMillis(10);
     assertThat(cluster.sends).hasSize(16);
+
+    for (int index = 0; index < 100; index++) {
+      var unused = client.read(List.of(FakeCluster.NOTE));
+    }
+    cluster.advanceMillis(10);
+    assertThat(cluster.sends).hasSize(116);
     assertThat(countFailures(client, 1_000)).isZero();
   }
 

@@ -305,6 +305,8 @@ test("requests go to their shards' leaders, which the client's one endpoint name
 
 test("a node reports that it is isolated while both of its peers are paused", async (context) => {
   const isIsolated = async () => {
+    // A node asks the oracle only after a request, and not just after its last timestamp.
+    await fetchText(0, "/v1/cluster");
     const response = await fetch(`https://${getAddress(0)}/livez`);
     await response.text();
     return response.headers.has("cedartx-isolated");
@@ -316,7 +318,6 @@ test("a node reports that it is isolated while both of its peers are paused", as
     signalPeers("SIGCONT");
   });
   signalPeers("SIGSTOP");
-  await fetchText(0, "/v1/cluster"); // A node without requests does not ask the oracle.
   await waitUntil("the node is isolated", isIsolated);
   signalPeers("SIGCONT");
   await waitUntil("the node reaches the oracle", async () => !(await isIsolated()));

@@ -62,3 +62,8 @@ The loops are more even, and the p99 with a node down is lower in each pair. The
 
 A replica cannot change its loop, because each loop has its own log and store. With equal loop counts, the loops of one index are balanced only among themselves, and those
 of the viral counter's index keep more work. The most expensive shard stays even on the slowest host, since no report tells a slow processor from a busy one.
+
+## A margin for returns
+
+With the [limit on entries](group-cost.md), `LoadPlacementTest#refillsAnEvacuatedLoopInOneStepAndThenRests` saw two moves among three loops that were equally busy. Their loads vary by about 0.05 from second to second,
+and one sample with a gap of twice the group's cost, about 0.06, returned a leader. A return between busy loops now needs the same margin of 0.1 as a relief. The test is unchanged.

@@ -33,10 +33,13 @@ public record PlacementRule(double load, double cost) {
         && targetLoad + cost < Math.min(load - MARGIN, SATURATED_LOAD);
   }
 
-  /** Returns whether the group is not hot, and its preferred leader has room for it. */
+  /**
+   * Returns whether the group is not hot, and its preferred leader is idle or clearly less busy.
+   */
   public boolean permitsReturn(double preferredLoad) {
     return cost < HOT_COST
-        && preferredLoad + cost <= Math.clamp(load - cost, LIGHT_LOAD, SATURATED_LOAD - MARGIN);
+        && preferredLoad + cost
+            <= Math.clamp(load - cost - MARGIN, LIGHT_LOAD, SATURATED_LOAD - MARGIN);
   }
 
   /**

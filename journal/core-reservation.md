@@ -60,4 +60,5 @@ Linux lets any thread enter the idle class, but leaving it needs a privilege. A 
 
 A commit waits for point loads, and for room in the store's backlog, which the store's writes and RocksDB's flushes make. In the idle class, these threads get almost nothing while the cores are busy, which
 can [pass for a slow disk](even-loops.md). Since 80c120c36 they share the cores of the log and the port in the normal class. Compactions and the compiler stay in the idle class.
-**This change has not been measured by itself.** By the second table it may cost up to 1 ms at the median, and 5 ms at p99, when cores are not short.
+By the second table it may cost up to 1 ms at the median, and 5 ms at p99, when cores are not short.
+[Three runs on a RAM disk](peak-measurements.md) could not separate its effect on commit latency from the noise; the log sync's p99 rose by about 2 ms.

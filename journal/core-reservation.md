@@ -56,9 +56,9 @@ feedback controller. The condition can be read directly instead: the cores' time
 
 Linux lets any thread enter the idle class, but leaving it needs a privilege. A node that lacks it only sets affinities; the nearest measured row is the fifth.
 
-## The store's threads left the idle class
+## Tried and reverted: the store's threads in the normal class
 
 A commit waits for point loads, and for room in the store's backlog, which the store's writes and RocksDB's flushes make. In the idle class, these threads get almost nothing while the cores are busy, which
-can [pass for a slow disk](even-loops.md). Since 80c120c36 they share the cores of the log and the port in the normal class. Compactions and the compiler stay in the idle class.
+can [pass for a slow disk](even-loops.md). In 80c120c36 they shared the cores of the log and the port in the normal class. Compactions and the compiler stayed in the idle class.
 By the second table it may cost up to 1 ms at the median, and 5 ms at p99, when cores are not short.
-[Three runs on a RAM disk](peak-measurements.md) could not separate its effect on commit latency from the noise; the log sync's p99 rose by about 2 ms.
+[Three runs on a RAM disk](peak-measurements.md) could not separate its effect on commit latency from the noise; the log sync's p99 rose by about 2 ms. So it was reverted. It was not measured with 4 cores, where cores are short.

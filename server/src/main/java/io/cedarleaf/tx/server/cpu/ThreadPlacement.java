@@ -8,14 +8,13 @@ import java.util.regex.Pattern;
 record ThreadPlacement(BitSet cores, boolean isIdleClass) {
   // Linux keeps the first 15 characters of a thread's name.
   private static final Pattern LOOP_NAME = Pattern.compile("loop-(\\d+)");
-  private static final Pattern IO_NAME = Pattern.compile("log-|client-port|disk-|rocksdb:high");
-  private static final Pattern BACKGROUND_NAME = Pattern.compile("rocksdb(?!:high)|C[12] Compiler");
+  private static final Pattern IO_NAME = Pattern.compile("log-|client-port");
+  private static final Pattern BACKGROUND_NAME = Pattern.compile("disk-|rocksdb|C[12] Compiler");
 
   /**
-   * Gives each loop one of the first nodeCores. The threads that a commit may wait for get the
-   * others: the log, the client port, the store's loads and writes, and RocksDB's flushes.
-   * Compactions and the compiler get the idle time of all. The collector's threads keep all cores,
-   * because the loops wait for them.
+   * Gives each loop one of the first nodeCores, and the log and client port threads the others.
+   * Background threads get the idle time of all. The collector's threads keep all cores, because
+   * the loops wait for them.
    */
   static ThreadPlacement choosePlacement(String threadName, BitSet nodeCores, int loopCount) {
     int[] coreIds = nodeCores.stream().toArray();

@@ -31,10 +31,9 @@ class ThreadPinnerTest {
     try (var loop = createThread("loop-0-1-1");
         var log = createThread("log-0");
         var disk = createThread("disk-0-0");
-        var compaction = createThread("rocksdb:low");
         var child = createThread("child");
         var other = createThread("other")) {
-      for (ExecutorService thread : new ExecutorService[] {loop, log, disk, compaction, other}) {
+      for (ExecutorService thread : new ExecutorService[] {loop, log, disk, other}) {
         assertThat(readPlacement(thread)).isEqualTo(unpinned);
       }
       try {
@@ -44,15 +43,14 @@ class ThreadPinnerTest {
         assertThat(readPlacement(loop)).isEqualTo(new ThreadPlacement(loopCores, false));
         assertThat(readPlacement(child)).isEqualTo(new ThreadPlacement(loopCores, false));
         assertThat(readPlacement(log)).isEqualTo(new ThreadPlacement(otherCores, false));
-        assertThat(readPlacement(disk)).isEqualTo(new ThreadPlacement(otherCores, false));
-        assertThat(readPlacement(compaction))
+        assertThat(readPlacement(disk))
             .isEqualTo(new ThreadPlacement(nodeCores, LinuxScheduler.canLeaveIdleClass()));
         assertThat(readPlacement(other)).isEqualTo(unpinned);
         assertThat(ThreadPinner.getNodeCores()).isEqualTo(nodeCores);
       } finally {
         pinner.placeThreads(nodeCores, false);
       }
-      for (ExecutorService thread : new ExecutorService[] {loop, log, disk, compaction, child}) {
+      for (ExecutorService thread : new ExecutorService[] {loop, log, disk, child}) {
         assertThat(readPlacement(thread)).isEqualTo(unpinned);
       }
     }

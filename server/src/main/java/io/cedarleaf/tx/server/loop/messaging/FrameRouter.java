@@ -88,9 +88,9 @@ public final class FrameRouter {
   private void handleRecord(FrameReader record) {
     RecordHandler handler = handlers.getHandler(record.getKind());
     try {
-      // mutation transport-malformed-record: delete statement
       handler.checkRecord(record);
     } catch (RuntimeException e) {
+      // mutation transport-malformed-record: replace statement with `if (e != null) throw e;`
       reportMalformedRecord(record, e);
       return;
     }

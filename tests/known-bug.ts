@@ -1,4 +1,4 @@
-// Marks the last assertion of a test as an expected failure, for a bug in the README's known
+// Marks the last assertion of a test as an expected failure, for a bug among the known
 // issues. The test's setup stays outside the assertion, so that its errors fail the test.
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";

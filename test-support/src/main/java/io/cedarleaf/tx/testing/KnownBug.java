@@ -4,8 +4,8 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Assumptions;
 
 /**
- * Marks the last assertion of a test as an expected failure, for a bug in the README's known
- * issues. The test's setup stays outside the assertion, so that its errors fail the test.
+ * Marks the last assertion of a test as an expected failure, for a bug among the known issues. The
+ * test's setup stays outside the assertion, so that its errors fail the test.
  */
 public final class KnownBug {
   /** States the promised behavior. */

@@ -25,6 +25,8 @@ import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.ClusterIdHeader;
 import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
+import io.cedarleaf.tx.server.diagnosis.NodeReplies;
 import io.cedarleaf.tx.server.transport.LinkTimeouts;
 import io.grpc.Channel;
 import io.grpc.Deadline;

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import io.cedarleaf.tx.storage.file.StrictFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

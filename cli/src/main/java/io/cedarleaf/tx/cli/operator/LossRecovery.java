@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.ConfirmationOptions;
+import io.cedarleaf.tx.server.diagnosis.NodeReplies;
 import java.io.PrintWriter;
 import java.util.Collection;
 import java.util.List;

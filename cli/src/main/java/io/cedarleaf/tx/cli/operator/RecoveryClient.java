@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.RecoveryResponse;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.proto.UnresolvedListRequest;
 import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.server.diagnosis.NodeReplies;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;

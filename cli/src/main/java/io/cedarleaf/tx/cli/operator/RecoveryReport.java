@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.cli.common.TerminalText;
+import io.cedarleaf.tx.server.diagnosis.NodeReplies;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;

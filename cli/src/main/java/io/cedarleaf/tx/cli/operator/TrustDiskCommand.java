@@ -8,6 +8,7 @@ import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.ConfirmationOptions;
 import io.cedarleaf.tx.cli.common.EndpointOptions;
 import io.cedarleaf.tx.cli.common.OutputOptions;
+import io.cedarleaf.tx.server.diagnosis.NodeReplies;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;

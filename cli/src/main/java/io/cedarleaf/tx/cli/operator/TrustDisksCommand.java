@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.cli.common.ConfirmationOptions;
 import io.cedarleaf.tx.cli.common.EndpointOptions;
 import io.cedarleaf.tx.cli.common.OutputOptions;
+import io.cedarleaf.tx.server.diagnosis.NodeReplies;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.HashMap;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Map;

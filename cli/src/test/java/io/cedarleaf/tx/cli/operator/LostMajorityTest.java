@@ -4,8 +4,9 @@ import static io.cedarleaf.tx.cli.operator.LocalCluster.START_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
-import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeState;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

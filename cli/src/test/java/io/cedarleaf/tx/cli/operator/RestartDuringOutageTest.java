@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.BlockingClient;
 import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

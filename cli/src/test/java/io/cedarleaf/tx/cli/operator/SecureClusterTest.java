@@ -21,6 +21,8 @@ import io.cedarleaf.tx.client.AccessDeniedException;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Credentials;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
+import io.cedarleaf.tx.server.diagnosis.NodeReplies;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.PeerSecurity;

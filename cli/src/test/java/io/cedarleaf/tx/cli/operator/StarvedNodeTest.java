@@ -3,7 +3,8 @@ package io.cedarleaf.tx.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Headers;
-import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeState;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

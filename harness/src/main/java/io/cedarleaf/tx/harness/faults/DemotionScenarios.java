@@ -2,8 +2,8 @@ package io.cedarleaf.tx.harness.faults;
 
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.cli.operator.ClusterStatus;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.cedarleaf.tx.harness.faults;
 
 import com.google.common.base.Stopwatch;
 import io.cedarleaf.tx.api.proto.KeyRecord;
-import io.cedarleaf.tx.cli.operator.ClusterStatus;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.WorkloadReport;

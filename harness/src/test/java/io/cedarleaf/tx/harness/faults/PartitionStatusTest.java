@@ -3,9 +3,9 @@ package io.cedarleaf.tx.harness.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.MembershipCommand;
-import io.cedarleaf.tx.cli.operator.ClusterStatus;
-import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,10 @@
-package io.cedarleaf.tx.cli.operator;
+package io.cedarleaf.tx.server.diagnosis;
 
 import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
-import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.GroupSummary;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Describes the problems of a cluster, each with its remedy. */
-final class ClusterProblems {
+public final class ClusterProblems {
   private static final int MAX_NODE_PROBLEM_COUNT = 10;
   private static final String DATA_LOSS_REMEDY =
       "restore a backup, or run 'cedartx cluster recover --accept-data-loss'.";
@@ -333,7 +333,7 @@ final class ClusterProblems {
         .formatted(group.recoveringNodeIds(), down, down, command);
   }
 
-  static String formatGroups(List<GroupSummary> groups, int shardCount) {
+  public static String formatGroups(List<GroupSummary> groups, int shardCount) {
     List<Integer> shards =
         groups.stream().map(GroupSummary::group).filter(group -> group < shardCount).toList();
     List<String> names = new ArrayList<>();

@@ -1,8 +1,8 @@
-package io.cedarleaf.tx.cli.operator;
+package io.cedarleaf.tx.server.diagnosis;
 
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.GroupSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

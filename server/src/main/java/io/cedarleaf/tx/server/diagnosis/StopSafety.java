@@ -1,7 +1,7 @@
-package io.cedarleaf.tx.cli.operator;
+package io.cedarleaf.tx.server.diagnosis;
 
 import com.google.common.collect.Sets;
-import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.GroupSummary;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,4 +1,4 @@
-package io.cedarleaf.tx.cli.operator;
+package io.cedarleaf.tx.server.diagnosis;
 
 import static java.util.stream.Collectors.toMap;
 
@@ -8,7 +8,6 @@ import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.raft.Generations;
 import java.util.Comparator;
 import java.util.List;
@@ -25,13 +24,13 @@ import java.util.function.Predicate;
  * @param unreachableIds the silent nodes that may run: this machine reaches no advertised address,
  *     and no relay found their peer port closed
  */
-record NodeReplies(
+public record NodeReplies(
     ClusterMap map,
     Map<Integer, NodeStatus> statuses,
     Map<Integer, String> failures,
     Set<Integer> unreachableIds) {
   /** Returns the IDs of the nodes whose map is newer than map, the newest first. */
-  List<Integer> listNodeIdsWithNewerMap() {
+  public List<Integer> listNodeIdsWithNewerMap() {
     return statuses.entrySet().stream()
         .filter(entry -> entry.getValue().getMapVersion() > map.getVersion())
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().getMapVersion()))
@@ -40,7 +39,7 @@ record NodeReplies(
   }
 
   /** Returns the members that have not answered, or have not loaded their data yet. */
-  List<Integer> listMissingIds() {
+  public List<Integer> listMissingIds() {
     return map.getNodesList().stream()
         .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
         .map(NodeDescriptor::getNodeId)
@@ -49,16 +48,16 @@ record NodeReplies(
         .toList();
   }
 
-  List<ReplicaStatus> listReplicas() {
+  public List<ReplicaStatus> listReplicas() {
     return statuses.values().stream().flatMap(status -> status.getReplicasList().stream()).toList();
   }
 
-  List<Integer> listAllGroups() {
+  public List<Integer> listAllGroups() {
     return ShardMap.of(map).listGroups().boxed().toList();
   }
 
   /** Returns the groups with a replica that satisfies predicate, in ascending order. */
-  List<Integer> listGroups(Predicate<ReplicaStatus> predicate) {
+  public List<Integer> listGroups(Predicate<ReplicaStatus> predicate) {
     return listReplicas().stream()
         .filter(predicate)
         .map(ReplicaStatus::getGroup)
@@ -68,7 +67,7 @@ record NodeReplies(
   }
 
   /** Returns the groups of which no replica serves in the newest generation that any reports. */
-  List<Integer> listStalledGroups() {
+  public List<Integer> listStalledGroups() {
     Map<Integer, Long> highestTerms =
         listReplicas().stream()
             .collect(toMap(ReplicaStatus::getGroup, ReplicaStatus::getTerm, Math::max));
@@ -84,20 +83,21 @@ record NodeReplies(
     return listAllGroups().stream().filter(group -> !servingGroups.contains(group)).toList();
   }
 
-  void checkNodeId(String optionName, int nodeId) {
+  public void checkNodeId(String optionName, int nodeId) {
     if (nodeId < 0 || nodeId >= map.getNodesCount()) {
-      throw new CommandException(
+      throw new IllegalArgumentException(
           "%s names node %d; the IDs are 0 to %d"
               .formatted(optionName, nodeId, map.getNodesCount() - 1));
     }
   }
 
   /** Returns the reply of nodeId alone, and throws if it is missing. */
-  NodeReplies selectNode(String optionName, int nodeId) {
+  public NodeReplies selectNode(String optionName, int nodeId) {
     checkNodeId(optionName, nodeId);
     NodeStatus status = statuses.get(nodeId);
     if (status == null || status.getMapVersion() == 0) {
-      throw new CommandException("node %d does not answer, or is still starting".formatted(nodeId));
+      throw new IllegalArgumentException(
+          "node %d does not answer, or is still starting".formatted(nodeId));
     }
     return new NodeReplies(map, Map.of(nodeId, status), Map.of(), Set.of());
   }

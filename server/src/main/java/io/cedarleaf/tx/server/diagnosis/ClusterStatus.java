@@ -1,4 +1,4 @@
-package io.cedarleaf.tx.cli.operator;
+package io.cedarleaf.tx.server.diagnosis;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +12,6 @@ import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.cli.common.CommandException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -60,7 +59,7 @@ public record ClusterStatus(
     DECOMMISSIONING,
     DECOMMISSIONED;
 
-    boolean isSilent() {
+    public boolean isSilent() {
       return this == DOWN || this == UNREACHABLE;
     }
   }
@@ -117,14 +116,14 @@ public record ClusterStatus(
       boolean inconsistent,
       boolean oracleUnreachable,
       boolean diskBlocked) {
-    boolean acceptsRequests() {
+    public boolean acceptsRequests() {
       // mutation operator-blocked-disk-serving: delete `&& !diskBlocked`
       return leaderId != null && !restoring && !oracleUnreachable && !diskBlocked;
     }
   }
 
   /** Returns whether all nodes have recovered and all groups have a leader, even in a restore. */
-  boolean hasRecovered() {
+  public boolean hasRecovered() {
     var unrecoveredStates =
         Set.of(NodeState.DOWN, NodeState.UNREACHABLE, NodeState.STARTING, NodeState.RECOVERING);
     return nodes.stream().noneMatch(node -> unrecoveredStates.contains(node.state()))
@@ -147,7 +146,7 @@ public record ClusterStatus(
 
   private void checkNodeId(int nodeId) {
     if (nodeId < 0 || nodeId >= nodes.size()) {
-      throw new CommandException(
+      throw new IllegalArgumentException(
           "--node is %d; the IDs are 0 to %d".formatted(nodeId, nodes.size() - 1));
     }
   }
@@ -159,11 +158,11 @@ public record ClusterStatus(
   }
 
   /** statuses holds the nodes that answered, by ID. */
-  static ClusterStatus create(ClusterMap map, Map<Integer, NodeStatus> statuses) {
+  public static ClusterStatus create(ClusterMap map, Map<Integer, NodeStatus> statuses) {
     return create(new NodeReplies(map, statuses, Map.of(), Set.of()));
   }
 
-  static ClusterStatus create(NodeReplies replies) {
+  public static ClusterStatus create(NodeReplies replies) {
     ClusterMap map = replies.map();
     Map<Integer, NodeStatus> statuses = replies.statuses();
     List<Map<Integer, ReplicaStatus>> replicasByGroup = new ArrayList<>();

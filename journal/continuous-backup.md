@@ -14,7 +14,7 @@ A file instead holds exactly the transactions between two timestamps, and is nam
 - The restorable intervals, the place to resume and a missing file all follow from one listing.
 - No position is stored. The backup computes it from the end of the newest file.
 
-The price is that the last page of each file reads beyond its end, and that part is read again. A missing *last* file looks like an earlier stop, as it would with manifests.
+The price is that the last page of each file reads beyond its end, and that part is read again. A missing *last* file would look like an earlier stop, so [`archive.json` names it](feed-review.md#missing-files-and-two-histories).
 
 An expired feed and a deleted file both leave a hole in the names, so the backup marks the former. `restore` without a time refuses an archive whose newest time lies behind a hole. Returning the newest restorable time instead would silently drop everything after one deleted file.
 

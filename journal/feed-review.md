@@ -29,21 +29,31 @@ Five HTTP writers ran for about 75 s on three real nodes with 4 shards. They sen
 
 When a log spanned pages of a feed's snapshot, each later record had the timestamp of its own newest entry as its version. A consumer that stored each record's version ended with a stale one, and a condition with it would conflict. Restores were right, since they use the newest part. The history checker missed it, because it also takes the first part's version. `PageReader` now seeks the version for each part, which costs one seek per log. `FeedTest.everySnapshotRecordOfLogHasItsVersion` fails without that.
 
+## Missing files and two histories
+
+Names alone cannot show that the *newest* files are gone, nor tell a lost manifest from a killed full backup. `archive.json` now names the newest change file, and each complete full backup has a mark outside its directory. Both are written after what they describe, so a crash can only make them understate. A separate file for the newest name would itself have been lost with the newest files.
+
+If all disks return to old copies, the feed still exists, and the backup continued from the archive's end. The archive then had commits that the cluster had lost, followed by the cluster's new ones.
+
+| Option | Verdict |
+|---|---|
+| Compare the acknowledged position with the archive's end at each start | Misses a backup that only waits through the restart. The position also trails by one file, which disks that ignore `fsync` can lose |
+| Read the last file's range again, and compare | The cluster may have released it |
+| **Store a resolved timestamp in each shard's log before reading up to it, and expect it after the reads** | Chosen. Any copy with that entry has every change of the file. It costs one more log entry per shard and file |
+
+`ContinuousBackupTest.recordsAGapWhenAllDisksReturnToOldCopies` covers a running and a stopped backup on a real node.
+
 ## Open, and no loss
 
 Observed:
 
-- `--verify` exits with 0 if the oldest full backup's manifest is missing. It reports the shorter interval, but does not name the file.
-- An archive without `archive.json` is refused for lacking `manifest.json`, which is the wrong name.
 - An abort that is restored from a change file has its status and reason, but no conflicts or message. A cluster erases those after an hour anyway.
 
 By reading only:
 
 - A killed full backup keeps its files until a complete one that is newer becomes the oldest, which takes about `--keep`. A backup that is killed repeatedly can so fill the target. The files of a killed *first* backup were deleted after the next, as tested.
-- If the newest change files are lost, nothing shows it: `restore` takes the newest remaining time, and prints it.
 - If a full backup at or below the restored time completes between an interrupted restore and its rerun, the rerun selects that one, and is refused as another backup.
 - A damaged full backup blocks its times, although an older one and the change files could restore them.
-- If all disks of a cluster return to old copies, the feed still exists, and the archive joins the two histories without a gap.
 
 ## Not tested
 

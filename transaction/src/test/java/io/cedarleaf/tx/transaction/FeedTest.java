@@ -339,6 +339,26 @@ class FeedTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "feed-old-copies",
+      rule = "A shard expires a feed whose consumer expects a later durable timestamp than it has.")
+  void expectedDurableTimestampMustHaveBeenReturned() {
+    createFeed();
+    String position = readPage().getPosition();
+    long first = commit(HOME, add(KEY, 1));
+    long durableTimestamp =
+        awaitFeeds(startAcknowledgment(position, 1)).getFirst().getDurableTimestamp();
+    assertThat(durableTimestamp).isGreaterThanOrEqualTo(first);
+    awaitFeeds(startAcknowledgment(position, durableTimestamp));
+    cluster.advanceMillis(100);
+    long second = commit(HOME, add(KEY, 1));
+    awaitFeeds(startAcknowledgment(readPage().getPosition()));
+
+    startAcknowledgment(position, second).awaitRefusal(FEED_EXPIRED);
+    startPage().awaitRefusal(FEED_EXPIRED);
+  }
+
+  @Test
   void creationIsRepeatableAndBounded() {
     long startTimestamp = createFeed().getStartTimestamp();
     assertThat(createFeed().getStartTimestamp()).isEqualTo(startTimestamp);
@@ -395,10 +415,17 @@ class FeedTest extends Scenario {
   }
 
   private PendingResponse startAcknowledgment(String position) {
+    return startAcknowledgment(position, 0);
+  }
+
+  private PendingResponse startAcknowledgment(String position, long expectedDurableTimestamp) {
     return submit(
         Request.newBuilder()
             .setAcknowledgeFeed(
-                AcknowledgeFeedRequest.newBuilder().setName(NAME).setPosition(position)));
+                AcknowledgeFeedRequest.newBuilder()
+                    .setName(NAME)
+                    .setPosition(position)
+                    .setExpectedDurableTimestamp(expectedDurableTimestamp)));
   }
 
   private PendingResponse startPage() {

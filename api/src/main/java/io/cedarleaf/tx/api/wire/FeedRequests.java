@@ -54,6 +54,8 @@ public final class FeedRequests {
       validateName(request.getAcknowledgeFeed().getName());
       RequestValidator.checkPresent(
           "position", !request.getAcknowledgeFeed().getPosition().isEmpty());
+      RequestValidator.checkNotNegative(
+          "expected_durable_timestamp", request.getAcknowledgeFeed().getExpectedDurableTimestamp());
     } else {
       checkKnownFields("list_feeds", request.getListFeeds());
     }

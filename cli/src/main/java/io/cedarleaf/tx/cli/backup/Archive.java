@@ -25,11 +25,42 @@ record Archive(Target target, String clusterId, String feedName) {
   /** Marks an interval that the feed did not retain, so that no file is missing. */
   static final String GAP_SUFFIX = ".gap";
 
+  /** Marks a full backup that has had a manifest, so that its loss is noticed. */
+  static final String COMPLETE_SUFFIX = ".complete";
+
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_FILE_BYTES = 4 << 10;
 
+  /** The content of archive.json. */
+  private record Header(Archive archive, ChangeFile newestFile) {
+    String computeChecksum() {
+      String text = String.join(" ", archive.clusterId, archive.feedName, newestFile.formatName());
+      return Hashing.crc32c().hashString(text, UTF_8).toString();
+    }
+  }
+
   /** Returns null if target is not an archive. */
   static @Nullable Archive findArchive(Target target) throws IOException {
+    Header header = readHeader(target);
+    if (header == null
+        && !(target.resolveDirectory(ChangeFile.DIRECTORY).isEmpty()
+            && target.resolveDirectory(FULL_DIRECTORY).isEmpty())) {
+      throw new CommandException(target.formatPath(FILE_NAME) + " is missing");
+    }
+    return header == null ? null : header.archive;
+  }
+
+  /** Like findArchive, but throws if target is not an archive. */
+  static Archive openArchive(Target target) throws IOException {
+    Archive archive = findArchive(target);
+    if (archive == null) {
+      throw new CommandException(
+          "%s is not a continuous backup: it has no %s".formatted(target, FILE_NAME));
+    }
+    return archive;
+  }
+
+  private static @Nullable Header readHeader(Target target) throws IOException {
     byte[] content = target.readFile(FILE_NAME, MAX_FILE_BYTES);
     if (content == null) {
       return null;
@@ -37,14 +68,19 @@ record Archive(Target target, String clusterId, String feedName) {
     String path = target.formatPath(FILE_NAME);
     try {
       JsonNode tree = JsonMapper.shared().readTree(content);
-      var archive =
-          new Archive(target, tree.path("cluster_id").asString(""), tree.path("feed").asString(""));
-      if (!archive.computeChecksum().equals(tree.path("checksum").asString(""))
+      var header =
+          new Header(
+              new Archive(
+                  target, tree.path("cluster_id").asString(""), tree.path("feed").asString("")),
+              new ChangeFile(
+                  tree.path("newest_file_start").asLong(0),
+                  tree.path("newest_file_end").asLong(0)));
+      if (!header.computeChecksum().equals(tree.path("checksum").asString(""))
           || tree.path("format_version").asInt(0) != FORMAT_VERSION) {
         throw new CommandException(
             "%s is damaged, or has another format_version than %d".formatted(path, FORMAT_VERSION));
       }
-      return archive;
+      return header;
     } catch (JacksonException exception) {
       throw new CommandException(
           path + " is damaged: " + exception.getOriginalMessage(), exception);
@@ -70,23 +106,53 @@ record Archive(Target target, String clusterId, String feedName) {
     }
     archive =
         new Archive(target, clusterId, "backup-" + UUID.randomUUID().toString().substring(0, 8));
+    archive.writeNewestFile(new ChangeFile(0, 0));
+    return archive;
+  }
+
+  /** Returns a change file that has been published, or one that ends at 0. Newer ones may exist. */
+  ChangeFile readNewestFile() throws IOException {
+    Header header = readHeader(target);
+    if (header == null || !header.archive.clusterId.equals(clusterId)) {
+      throw new CommandException(
+          target.formatPath(FILE_NAME) + " is missing, or now belongs to another cluster");
+    }
+    return header.newestFile;
+  }
+
+  void writeNewestFile(ChangeFile file) throws IOException {
     JsonNode tree =
         JsonMapper.shared()
             .createObjectNode()
             .put("format_version", FORMAT_VERSION)
             .put("cluster_id", clusterId)
-            .put("feed", archive.feedName)
-            .put("checksum", archive.computeChecksum());
+            .put("feed", feedName)
+            .put("newest_file_start", Long.toString(file.start()))
+            .put("newest_file_end", Long.toString(file.end()))
+            .put("checksum", new Header(this, file).computeChecksum());
     target.writeFile(FILE_NAME, tree.toPrettyString() + "\n");
-    return archive;
+  }
+
+  /** Must follow the manifest. */
+  void markComplete(long snapshot) throws IOException {
+    target.writeFile(formatFullName(snapshot) + COMPLETE_SUFFIX, "");
   }
 
   ArchiveContent listContent() throws IOException {
-    return new ArchiveContent(target, target.listFiles());
+    long publishedEnd = readNewestFile().end();
+    var content = new ArchiveContent(target, target.listFiles(), publishedEnd);
+    // A listing is not atomic, so it can omit an older file that a running backup has just added.
+    return content.findMissingFile() == null
+        ? content
+        : new ArchiveContent(target, target.listFiles(), publishedEnd);
+  }
+
+  static String formatFullName(long snapshot) {
+    return FULL_DIRECTORY + ChangeFile.formatTimestamp(snapshot);
   }
 
   Target getFullBackup(long snapshot) {
-    return target.resolveDirectory(FULL_DIRECTORY + ChangeFile.formatTimestamp(snapshot));
+    return target.resolveDirectory(formatFullName(snapshot));
   }
 
   Manifest readManifest(long snapshot) throws IOException {
@@ -103,7 +169,10 @@ record Archive(Target target, String clusterId, String feedName) {
   /** Reads every file, and throws at the first that is damaged or missing. */
   void verifyFiles(PrintWriter progressOutput) throws IOException, InterruptedException {
     ArchiveContent content = listContent();
-    content.checkNoFileIsMissing();
+    String missingFile = content.findMissingFile();
+    if (missingFile != null) {
+      throw new CommandException(missingFile);
+    }
     for (long snapshot : content.getSnapshots()) {
       readManifest(snapshot).verifyFiles(getFullBackup(snapshot), progressOutput);
     }
@@ -115,9 +184,5 @@ record Archive(Target target, String clusterId, String feedName) {
           files.get(index).readTransactions(this, _ -> {});
           return index;
         });
-  }
-
-  private String computeChecksum() {
-    return Hashing.crc32c().hashString(clusterId + " " + feedName, UTF_8).toString();
   }
 }

@@ -14,13 +14,15 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an {@link Archive} can restore, by the names of its files alone. */
 final class ArchiveContent {
   private static final Pattern CHANGE_PATTERN =
       Pattern.compile(ChangeFile.DIRECTORY + "([0-8]\\d{18})-([0-8]\\d{18})(.*)");
   private static final Pattern FULL_PATTERN =
-      Pattern.compile(Archive.FULL_DIRECTORY + "([0-8]\\d{18})/(.*)");
+      Pattern.compile(Archive.FULL_DIRECTORY + "([0-8]\\d{18})([/.].*)");
 
   private record Interval(String start, String end, String startTimestamp, String endTimestamp) {}
 
@@ -33,6 +35,12 @@ final class ArchiveContent {
   /** Those of the complete full backups. */
   private final NavigableSet<Long> snapshots = new TreeSet<>();
 
+  /** Those of the full backups that were complete, but have no manifest. */
+  private final NavigableSet<Long> missingSnapshots = new TreeSet<>();
+
+  /** The change files have once reached this timestamp. */
+  private final long publishedEnd;
+
   /** In the order of their starts. */
   private final List<ChangeFile> changeFiles = new ArrayList<>();
 
@@ -42,14 +50,18 @@ final class ArchiveContent {
   private final RangeSet<Long> markedGaps = TreeRangeSet.create();
 
   /** names must be in order. */
-  ArchiveContent(Target target, List<String> names) {
+  ArchiveContent(Target target, List<String> names, long publishedEnd) {
+    this.publishedEnd = publishedEnd;
     this.target = target;
     this.names = names;
     for (String name : names) {
       Matcher full = FULL_PATTERN.matcher(name);
       Matcher change = CHANGE_PATTERN.matcher(name);
-      if (full.matches() && full.group(2).equals(Manifest.FILE_NAME)) {
+      if (full.matches() && full.group(2).equals("/" + Manifest.FILE_NAME)) {
         snapshots.add(Long.parseLong(full.group(1)));
+      } else if (full.matches() && full.group(2).equals(Archive.COMPLETE_SUFFIX)) {
+        // mutation archive-missing-manifest: delete statement
+        missingSnapshots.add(Long.parseLong(full.group(1)));
       } else if (change.matches() && change.group(1).compareTo(change.group(2)) < 0) {
         var file = new ChangeFile(Long.parseLong(change.group(1)), Long.parseLong(change.group(2)));
         if (change.group(3).equals(ChangeFile.SUFFIX)) {
@@ -60,6 +72,7 @@ final class ArchiveContent {
         }
       }
     }
+    missingSnapshots.removeAll(snapshots);
   }
 
   static String formatTime(long timestamp) {
@@ -81,7 +94,9 @@ final class ArchiveContent {
 
   /** Returns the highest timestamp that any file has reached, or 0. It need not be restorable. */
   long getEnd() {
-    return Math.max(getChangeEnd(), snapshots.isEmpty() ? 0 : snapshots.last());
+    long snapshot =
+        Stream.concat(snapshots.stream(), missingSnapshots.stream()).reduce(0L, Math::max);
+    return Math.max(getExpectedChangeEnd(), snapshot);
   }
 
   /** Returns the lowest timestamp from which the change files reach timestamp. */
@@ -104,10 +119,13 @@ final class ArchiveContent {
     if (snapshot != null && findCoverageEnd(snapshot) >= timestamp) {
       return snapshot;
     }
-    String cause =
-        snapshot == null || timestamp > getEnd()
-            ? ""
-            : ", because " + describeGap(findCoverageEnd(snapshot));
+    Long missingSnapshot = missingSnapshots.floor(timestamp);
+    String cause = "";
+    if (missingSnapshot != null && findCoverageEnd(missingSnapshot) >= timestamp) {
+      cause = ", because " + describeMissingManifest(missingSnapshot);
+    } else if (snapshot != null && timestamp <= getEnd()) {
+      cause = ", because " + describeGap(findCoverageEnd(snapshot));
+    }
     throw new CommandException(
         "%s cannot restore %s%s. %s"
             .formatted(
@@ -130,25 +148,25 @@ final class ArchiveContent {
     return selected;
   }
 
-  /** Throws if the change files have a gap that the backup has not marked. */
-  void checkNoFileIsMissing() {
-    if (snapshots.isEmpty() || snapshots.first() >= getChangeEnd()) {
-      return;
+  /** Describes the first missing manifest or unmarked gap of the change files, or returns null. */
+  @Nullable String findMissingFile() {
+    if (!missingSnapshots.isEmpty()) {
+      return describeMissingManifest(missingSnapshots.first());
     }
-    for (Range<Long> gap :
-        coverage
-            .complement()
-            .subRangeSet(Range.closed(snapshots.first(), getChangeEnd()))
-            .asRanges()) {
-      if (!markedGaps.encloses(gap)) {
-        throw new CommandException(describeGap(gap.lowerEndpoint()));
-      }
+    if (snapshots.isEmpty() || snapshots.first() >= getExpectedChangeEnd()) {
+      return null;
     }
+    Range<Long> expected = Range.closed(snapshots.first(), getExpectedChangeEnd());
+    return coverage.complement().subRangeSet(expected).asRanges().stream()
+        .filter(gap -> !markedGaps.encloses(gap))
+        .map(gap -> describeGap(gap.lowerEndpoint()))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
-   * Returns the files that no restore at or above timestamp needs, each manifest before its pages.
-   * That includes what interrupted writers have left.
+   * Returns the files that no restore at or above timestamp needs, each mark before its manifest,
+   * and that before its pages. That includes what interrupted writers have left.
    */
   List<String> listObsoleteFiles(long timestamp) {
     if (snapshots.isEmpty()) {
@@ -178,6 +196,16 @@ final class ArchiveContent {
     return !intervals.isEmpty() && intervals.getLast().contains(getEnd());
   }
 
+  private long getExpectedChangeEnd() {
+    // mutation archive-newest-file: replace `publishedEnd` with `0`
+    return Math.max(getChangeEnd(), publishedEnd);
+  }
+
+  private String describeMissingManifest(long snapshot) {
+    return target.formatPath(Archive.formatFullName(snapshot) + "/" + Manifest.FILE_NAME)
+        + " is missing";
+  }
+
   private boolean isObsolete(String name, long oldestSnapshot) {
     Matcher full = FULL_PATTERN.matcher(name);
     if (full.matches()) {
@@ -204,7 +232,7 @@ final class ArchiveContent {
             .mapToLong(ChangeFile::start)
             .filter(next -> next > start)
             .min()
-            .orElse(getEnd());
+            .orElse(getExpectedChangeEnd() > start ? getExpectedChangeEnd() : getEnd());
     return "%s is missing, or several files within that range"
         .formatted(target.formatPath(new ChangeFile(start, end).formatName()));
   }

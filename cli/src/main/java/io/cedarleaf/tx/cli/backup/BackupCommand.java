@@ -90,17 +90,14 @@ public final class BackupCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     checkContinuousOptions();
     Target target = targetOptions.openTarget(location);
-    Archive archive = Archive.findArchive(target);
     if (mode.isContinuous) {
       runContinuously(target);
-    } else if (archive != null && (mode.verifies || mode.showsStatus)) {
+    } else if (mode.showsStatus || (mode.verifies && Archive.findArchive(target) != null)) {
+      Archive archive = Archive.openArchive(target);
       if (mode.verifies) {
         archive.verifyFiles(output.getErr());
       }
       return archive.listContent().printStatus(output) ? 0 : 1;
-    } else if (mode.showsStatus) {
-      throw new CommandException(
-          "%s is not a continuous backup: it has no %s".formatted(target, Archive.FILE_NAME));
     } else if (mode.verifies) {
       Manifest manifest = Manifest.read(target);
       manifest.verifyFiles(target, output.getErr());

@@ -10,7 +10,6 @@ import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.DeleteFeedRequest;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
-import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -73,6 +72,12 @@ final class ContinuousBackup {
   /** The feed has no change above the end of coverage up to this timestamp. */
   private long readTimestamp;
 
+  /** No file may have a change above this, and a cluster that lacks it has another history. */
+  private volatile long durableTimestamp = 1;
+
+  /** The end of the change file that archive.json names. */
+  private long publishedEnd;
+
   private boolean isFeedLost;
 
   ContinuousBackup(
@@ -129,6 +134,16 @@ final class ContinuousBackup {
   private void openFeed() throws IOException, InterruptedException {
     ArchiveContent content = archive.listContent();
     snapshots.addAll(content.getSnapshots());
+    publishedEnd = archive.readNewestFile().end();
+    durableTimestamp = Math.max(durableTimestamp, content.getEnd());
+    String missingFile = content.findMissingFile();
+    if (missingFile != null) {
+      printMessage(missingFile);
+    }
+    if (!content.getSnapshots().isEmpty()) {
+      // The previous process may have ended just after the manifest.
+      archive.markComplete(content.getSnapshots().last());
+    }
     long end = content.getChangeEnd();
     Range<Long> previous = coverage;
     coverage = null;
@@ -148,6 +163,9 @@ final class ContinuousBackup {
             .getFeedList()
             .getFeeds(0)
             .getStartTimestamp();
+    // Fails until a new feed starts above the archive, so that a gap always separates two
+    // histories.
+    acknowledgeChanges(Math.max(start, end));
     long restorableEnd =
         end != 0 || content.getSnapshots().isEmpty() ? end : content.getSnapshots().first();
     if (restorableEnd != 0 && restorableEnd < start) {
@@ -171,7 +189,7 @@ final class ContinuousBackup {
   private void copyNextFile() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Range<Long> covered = requireNonNull(coverage);
-    long nowTimestamp = fetchTimestamp();
+    long nowTimestamp = acknowledgeChanges(covered.upperEndpoint());
     var file =
         new ChangeFile(
             covered.upperEndpoint(),
@@ -183,12 +201,16 @@ final class ContinuousBackup {
                 ClusterConnection.runTasks(
                     partCount, partCount, part -> copyPart(part, file.end(), writer)));
         if (!writer.isEmpty() || needsEmptyFile(file)) {
-          // The feed must retain the changes until they are durable in the archive.
+          // The cluster may have returned to old disks during the reads.
+          acknowledgeChanges(covered.upperEndpoint());
           writer.publishFile();
           setCoverage(covered.lowerEndpoint(), file.end());
-          acknowledgeCoverage();
+          if (file.end() > publishedEnd) {
+            archive.writeNewestFile(file);
+            publishedEnd = file.end();
+          }
         }
-        readTimestamp = nextReadTimestamp;
+        readTimestamp = Math.min(nextReadTimestamp, nowTimestamp);
       }
     }
     if (file.end() == nowTimestamp) {
@@ -226,12 +248,22 @@ final class ContinuousBackup {
     }
   }
 
-  private void acknowledgeCoverage() throws IOException, InterruptedException {
+  /**
+   * Releases the changes up to timestamp, which must be durable in the archive. Throws unless the
+   * cluster still has everything up to durableTimestamp, and returns the new value of that.
+   */
+  private long acknowledgeChanges(long timestamp) throws IOException, InterruptedException {
     var acknowledgment =
         AcknowledgeFeedRequest.newBuilder()
             .setName(archive.feedName())
-            .setPosition(formatPosition(1, 0, requireNonNull(coverage).upperEndpoint()));
-    executeRequest(Request.newBuilder().setAcknowledgeFeed(acknowledgment));
+            .setPosition(formatPosition(1, 0, timestamp))
+            .setExpectedDurableTimestamp(durableTimestamp);
+    durableTimestamp =
+        executeRequest(Request.newBuilder().setAcknowledgeFeed(acknowledgment))
+            .getFeedList()
+            .getFeeds(0)
+            .getDurableTimestamp();
+    return durableTimestamp;
   }
 
   private String formatPosition(int count, int part, long timestamp) {
@@ -268,13 +300,21 @@ final class ContinuousBackup {
 
   private void writeFullBackup() throws IOException, InterruptedException {
     long snapshot =
-        Long.parseLong(writerFactory.get().writeBackup(archive::getFullBackup).snapshot());
+        Long.parseLong(writerFactory.get().writeBackup(this::openFullBackup).snapshot());
+    archive.markComplete(snapshot);
     snapshots.add(snapshot);
     printMessage("Wrote a full backup at " + ArchiveContent.formatTime(snapshot));
     long oldestTimestamp = snapshot - Timestamps.toInterval(schedule.keptPeriod);
     snapshots.headSet(Objects.requireNonNullElse(snapshots.floor(oldestTimestamp), 0L)).clear();
     updateMetrics();
     deleteFiles(archive.listContent().listObsoleteFiles(oldestTimestamp));
+  }
+
+  private Target openFullBackup(long snapshot) throws InterruptedException {
+    while (durableTimestamp < snapshot) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return archive.getFullBackup(snapshot);
   }
 
   private void deleteFiles(List<String> names) throws IOException {
@@ -294,13 +334,6 @@ final class ContinuousBackup {
     if (covered != null && snapshot != null) {
       metrics.setInterval(Range.closed(snapshot, Math.max(snapshot, covered.upperEndpoint())));
     }
-  }
-
-  private long fetchTimestamp() throws IOException, InterruptedException {
-    Request request =
-        ClusterConnection.createRequest(
-            0, MaintenanceRequest.newBuilder().setDescribe(true).build());
-    return executeRequest(request.toBuilder()).getMaintenanceState().getOracleTimestamp();
   }
 
   /** Throws IOException for a refusal that a later attempt can overcome. */

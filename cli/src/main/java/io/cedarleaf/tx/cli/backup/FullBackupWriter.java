@@ -9,10 +9,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.LongFunction;
 
 /** Copies all records and outcomes at one snapshot, once. */
 final class FullBackupWriter {
+  /** Runs once the snapshot is pinned, before any page is read. */
+  interface DirectorySelector {
+    Target selectDirectory(long snapshot) throws IOException, InterruptedException;
+  }
+
   private record ShardResult(PageFile.Summary file, MaintenanceState state) {}
 
   private final ClusterConnection connection;
@@ -32,13 +36,12 @@ final class FullBackupWriter {
     this.errors = errors;
   }
 
-  /** directorySelector receives the snapshot's timestamp. */
-  Manifest writeBackup(LongFunction<Target> directorySelector)
+  Manifest writeBackup(DirectorySelector directorySelector)
       throws IOException, InterruptedException {
     Instant startTime = Instant.now();
     try (PinnedSnapshot snapshot = PinnedSnapshot.open(connection, limiter);
         var progress = new Progress(errors, "backup", connection.getShardCount())) {
-      Target directory = directorySelector.apply(snapshot.getTimestamp());
+      Target directory = directorySelector.selectDirectory(snapshot.getTimestamp());
       List<ShardResult> results = copyShards(directory, snapshot, progress);
       List<MaintenanceState> states = results.stream().map(ShardResult::state).toList();
       SkippedValues.Summary skipped = skippedValues.createSummary();

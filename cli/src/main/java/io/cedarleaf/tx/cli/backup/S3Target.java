@@ -71,7 +71,7 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
 
   @Override
   public Target resolveDirectory(String name) {
-    return new S3Target(client, bucket, prefix + name + "/");
+    return new S3Target(client, bucket, prefix + CharMatcher.is('/').trimTrailingFrom(name) + "/");
   }
 
   @Override

@@ -143,6 +143,32 @@ class ArchiveTest {
 
   @Test
   @DetectsMutation(
+      name = "archive-newest-file",
+      rule = "An archive that lacks its newest change file is refused.")
+  void missingNewestFileIsRefusedByName() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 10_000, createAdd(105));
+    writeChanges(10_000, 20_000, createAdd(15_000));
+
+    assertDeletionIsRefused(new ChangeFile(10_000, 20_000).formatName());
+    assertThat(runCommand("backup", "--status", path).exitCode()).isOne();
+    assertThat(readRecords(10_000)).containsExactly(createCounter(105, 1));
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "archive-missing-manifest",
+      rule = "An archive that lacks the manifest of a complete full backup is refused.")
+  void missingManifestIsRefusedByName() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 110, createAdd(105));
+
+    assertDeletionIsRefused(formatManifestName(100));
+    assertDeletionIsRefused(Archive.FILE_NAME);
+  }
+
+  @Test
+  @DetectsMutation(
       name = "archive-file-hash",
       rule = "A restore refuses a change file that is truncated or misplaced.")
   void damagedFileIsRefusedByName() throws Exception {
@@ -172,7 +198,11 @@ class ArchiveTest {
 
   @Test
   void keepsWhatTheOldestKeptTimeNeeds() {
-    List<String> old = List.of(new ChangeFile(90, 150).formatName(), formatManifestName(100));
+    List<String> old =
+        List.of(
+            new ChangeFile(90, 150).formatName(),
+            Archive.formatFullName(100) + Archive.COMPLETE_SUFFIX,
+            formatManifestName(100));
     List<String> kept =
         List.of(
             new ChangeFile(150, 250).formatName(),
@@ -181,7 +211,7 @@ class ArchiveTest {
             formatManifestName(300));
     var content =
         new ArchiveContent(
-            archive.target(), Stream.concat(old.stream(), kept.stream()).sorted().toList());
+            archive.target(), Stream.concat(old.stream(), kept.stream()).sorted().toList(), 350);
 
     assertThat(content.listObsoleteFiles(299)).isEqualTo(old);
     assertThat(content.listObsoleteFiles(199)).isEmpty();
@@ -210,6 +240,13 @@ class ArchiveTest {
     assertThatThrownBy(() -> new TimeConverter().convert(text)).hasMessageContaining(text);
   }
 
+  private void assertDeletionIsRefused(String name) throws IOException {
+    Files.delete(path.resolve(name));
+    String message = path.resolve(name) + " is missing";
+    runCommand("backup", "--verify", path).assertFailure(message);
+    runCommand("export", directory.resolve("out"), "--from", path).assertFailure(message);
+  }
+
   private static String formatManifestName(long snapshot) {
     return Archive.FULL_DIRECTORY + ChangeFile.formatTimestamp(snapshot) + "/" + Manifest.FILE_NAME;
   }
@@ -235,6 +272,7 @@ class ArchiveTest {
               null)
           .write(target);
     }
+    archive.markComplete(100);
   }
 
   private void writeChanges(long start, long end, FeedTransaction... transactions)
@@ -243,6 +281,7 @@ class ArchiveTest {
       writer.writeTransactions(List.of(transactions));
       writer.publishFile();
     }
+    archive.writeNewestFile(new ChangeFile(start, end));
   }
 
   private static KeyRecord createCounter(long version, long total) {

@@ -166,6 +166,44 @@ class ContinuousBackupTest {
         .assertFailure("use a new target");
   }
 
+  @Test
+  void recordsAGapWhenAllDisksReturnToOldCopies() throws Exception {
+    LocalCluster cluster = startCluster("source", 1, 2);
+    try (var backup = new BackupProcess(cluster, List.of(), getArchivePath())) {
+      waitUntilRestorable(0);
+      waitUntilRestorable(addOne(cluster));
+      cluster.kill();
+      runShell("cp -a source copy");
+      cluster.start(LocalCluster.START_TIMEOUT);
+      long lostTimestamp = addOne(cluster);
+      waitUntilRestorable(lostTimestamp);
+
+      // The first return finds the backup running, and the second one stopped.
+      for (int intervalCount = 2; intervalCount <= 3; intervalCount++) {
+        cluster.kill();
+        runShell("rm -r source && cp -a copy source");
+        cluster.start(LocalCluster.START_TIMEOUT);
+        addOne(cluster);
+        long timestamp = addOne(cluster);
+        if (intervalCount == 3) {
+          backup.restart();
+        }
+        waitUntilRestorable(timestamp);
+        backup.close();
+
+        assertThat(exportCounter()).contains("\"value\":\"3\"");
+        assertThat(listContent().listRestorableIntervals()).hasSize(intervalCount);
+      }
+      assertThat(exportCounter("--at", lostTimestamp)).contains("\"value\":\"2\"");
+      runCommand("backup", "--verify", "--json", getArchivePath()).parseJson();
+    }
+  }
+
+  private void runShell(String script) throws Exception {
+    var builder = new ProcessBuilder("sh", "-c", script).directory(directory.toFile());
+    assertThat(builder.inheritIO().start().waitFor()).isZero();
+  }
+
   private void runLoadUnderFaults(LocalCluster cluster) throws Exception {
     try (var client =
             CedartxClient.connect(cluster.createClientOptions().withInterceptor(history));
@@ -303,7 +341,7 @@ class ContinuousBackupTest {
   }
 
   private ArchiveContent listContent() throws IOException {
-    return new ArchiveContent(getTarget(), getTarget().listFiles());
+    return new ArchiveContent(getTarget(), getTarget().listFiles(), 0);
   }
 
   private LocalCluster startCluster(String name, int nodeCount, int shardCount) throws Exception {

@@ -169,6 +169,7 @@ final class FeedGateway {
         FeedAcknowledgment.newBuilder()
             .setPartCount(position.partCount())
             .setPart(position.part())
+            .setExpectedDurableTimestamp(request.getExpectedDurableTimestamp())
             .setPosition(position.snapshot() == null ? position.next() : EntryPositions.START);
     callAndListFeeds(
         client, FeedCall.newBuilder().setName(request.getName()).setAcknowledge(acknowledgment));
@@ -197,6 +198,8 @@ final class FeedGateway {
           list.addFeedsBuilder()
               .setOptions(records.getFirst().getOptions())
               .setStartTimestamp(findStartTimestamp(records))
+              .setDurableTimestamp(
+                  records.stream().mapToLong(FeedRecord::getDurableTimestamp).min().orElseThrow())
               .setState(
                   records.size() < replies.size()
                       ? FeedState.FEED_STATE_INCOMPLETE

@@ -136,8 +136,7 @@ public final class FeedHandler {
         case CREATE -> fetchTimestamp(oracleTimestamp -> createFeed(command, oracleTimestamp));
         case DELETE ->
             proposeCommand(command.setDelete(true), () -> sendReply(FeedReply.newBuilder()));
-        case ACKNOWLEDGE ->
-            proposeCommand(command.setAcknowledge(call.getAcknowledge()), this::sendFeed);
+        case ACKNOWLEDGE -> acknowledgePosition(command.setAcknowledge(call.getAcknowledge()));
         case RESOLVE ->
             fetchTimestamp(oracleTimestamp -> resolveChanges(oracleTimestamp, this::sendFeed));
         case READ_CHANGES ->
@@ -158,6 +157,19 @@ public final class FeedHandler {
 
     private void proposeCommand(FeedCommand.Builder command, Runnable callback) {
       leadership.proposals.propose(Command.newBuilder().setFeed(command), _ -> callback.run());
+    }
+
+    private void acknowledgePosition(FeedCommand.Builder command) {
+      if (call.getAcknowledge().getExpectedDurableTimestamp() == 0) {
+        proposeCommand(command, this::sendFeed);
+        return;
+      }
+      Runnable proposal =
+          () -> {
+            command.getAcknowledgeBuilder().setResolvedTimestamp(resolvedTimestamp);
+            proposeCommand(command, this::sendFeed);
+          };
+      fetchTimestamp(oracleTimestamp -> resolveChanges(oracleTimestamp, proposal));
     }
 
     private void createFeed(FeedCommand.Builder command, long oracleTimestamp) {

@@ -103,7 +103,7 @@ public final class FeedTable {
     } else if (command.hasDelete()) {
       setFeed(command.getName(), null);
     } else if (command.hasAcknowledge()) {
-      acknowledgePosition(feed, command.getAcknowledge());
+      applyAcknowledgment(feed, command.getAcknowledge());
     } else if (command.hasExpiryReason() && feed.getExpiryReason().isEmpty()) {
       expireFeed(feed, command.getExpiryReason());
     }
@@ -115,24 +115,38 @@ public final class FeedTable {
 
   private void createFeed(FeedRecord proposed, long minStartTimestamp) {
     CreateFeedRequest options = proposed.getOptions();
+    long startTimestamp = Math.max(proposed.getStartTimestamp(), minStartTimestamp);
     setFeed(
         options.getName(),
         proposed.toBuilder()
-            .setStartTimestamp(Math.max(proposed.getStartTimestamp(), minStartTimestamp))
+            .setStartTimestamp(startTimestamp)
+            .setDurableTimestamp(startTimestamp)
             .addAllAcknowledged(Collections.nCopies(options.getPartCount(), EntryPositions.START))
             .build());
   }
 
-  private void acknowledgePosition(FeedRecord feed, FeedAcknowledgment acknowledgment) {
+  private void applyAcknowledgment(FeedRecord feed, FeedAcknowledgment acknowledgment) {
+    if (!feed.getExpiryReason().isEmpty()) {
+      return;
+    }
+    // mutation feed-old-copies: replace condition with `false`
+    if (feed.getDurableTimestamp() < acknowledgment.getExpectedDurableTimestamp()) {
+      expireFeed(feed, "its consumer has newer changes than the shard, whose disks are old copies");
+      return;
+    }
+    FeedRecord.Builder next =
+        feed.toBuilder()
+            .setDurableTimestamp(
+                Math.max(feed.getDurableTimestamp(), acknowledgment.getResolvedTimestamp()));
     int part = acknowledgment.getPart();
     EntryPosition position = acknowledgment.getPosition();
     // A position at or below the start is from a deleted feed of the same name.
     if (acknowledgment.getPartCount() == feed.getAcknowledgedCount()
         && position.getCommitTimestamp() > feed.getStartTimestamp()
         && EntryPositions.ORDER.compare(position, feed.getAcknowledged(part)) > 0) {
-      setFeed(
-          feed.getOptions().getName(), feed.toBuilder().setAcknowledged(part, position).build());
+      next.setAcknowledged(part, position);
     }
+    setFeed(feed.getOptions().getName(), next.build());
   }
 
   private void expireFeed(FeedRecord feed, String reason) {

@@ -227,6 +227,11 @@ public final class Node implements Closeable {
     // No frame and no request reaches a loop before the first increment.
     rollbackDetector.startCounting(
         maps::getMap, loopIndex -> loopGroup.getThreads().get(loopIndex).getDurableLogEnd());
+    Duration trustDelay = config.automaticTrustDelay();
+    if (trustDelay != null) {
+      rollbackDetector.checkCounting("--trust-disk-after");
+      loopGroup.getThreads().forEach(t -> t.runOnLoop(l -> l.enableAutomaticTrust(trustDelay)));
+    }
     resources.register(
         new WarmUp(config.dataDirectory(), loopGroup, budget, loopOptions, warmUpDuration));
     // Resources close in reverse order. No connection may move to a loop that has stopped.

@@ -186,6 +186,7 @@ class FounderCopyTest {
         64 << 20,
         NodeConfig.DEFAULT_FRAME_RATE_PER_CORE,
         ScrubOptions.DEFAULT,
+        /* automaticTrustDelay= */ null,
         /* securityDirectory= */ null,
         /* insecure= */ false);
   }

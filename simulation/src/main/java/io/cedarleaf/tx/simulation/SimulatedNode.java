@@ -51,6 +51,7 @@ public final class SimulatedNode {
   private final Map<Integer, Long> requestPacketNanos = new TreeMap<>();
   private final Set<Integer> respondingClientIds = new HashSet<>();
   private long clientPacketCount;
+  private @Nullable Duration automaticTrustDelay;
   private boolean diskStalled;
   private long diskDelayNanos;
   private boolean diskFull;
@@ -152,6 +153,7 @@ public final class SimulatedNode {
     try {
       process.start(disk, isFirstStart);
       applyPacketCost();
+      applyAutomaticTrust();
     } catch (IOException exception) {
       handleFatalError("Node " + id + " cannot start", exception);
       cutPower();
@@ -357,6 +359,29 @@ public final class SimulatedNode {
       throw new UncheckedIOException(e);
     }
     replaceDisk(emptyDisk);
+  }
+
+  /** Rolls the disk back to image, and marks it as an outside counter would at the next start. */
+  void replaceDiskWithDetectedCopy(NodeDisk image) {
+    replaceDisk(image);
+    try {
+      ReplicaMarks.markOutdatedReplicas(disk.marks(), disk.map(), id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Applies to this process and all later ones. */
+  void enableAutomaticTrust(Duration delay) {
+    automaticTrustDelay = delay;
+    applyAutomaticTrust();
+  }
+
+  private void applyAutomaticTrust() {
+    Duration delay = automaticTrustDelay;
+    if (delay != null) {
+      runOnProcess(current -> current.getLoops().forEach(loop -> loop.enableAutomaticTrust(delay)));
+    }
   }
 
   public void trustDisk() {

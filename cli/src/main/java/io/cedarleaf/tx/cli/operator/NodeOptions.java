@@ -146,6 +146,16 @@ final class NodeOptions {
   private @Nullable Duration warmUpDuration;
 
   @Option(
+      names = "--trust-disk-after",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "Run 'node trust-disk' once a shard has had no leader for this time, if the outside"
+              + " counter shows that the data directory is current. Do not set it if whole machines"
+              + " are restored or cloned. Default: never.")
+  private @Nullable Duration automaticTrustDelay;
+
+  @Option(
       names = "--security-directory",
       paramLabel = "DIRECTORY",
       description = "Require TLS and tokens, with this node's files from 'security init'.")
@@ -213,6 +223,7 @@ final class NodeOptions {
             requireNonNullElse(scrubInterval, ScrubOptions.DEFAULT.interval()),
             (long) scrubMibPerSecond << 20,
             ScrubOptions.DEFAULT.stepBytes()),
+        automaticTrustDelay,
         securityDirectory,
         insecure);
   }

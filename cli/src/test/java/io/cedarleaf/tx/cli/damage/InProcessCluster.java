@@ -150,6 +150,7 @@ final class InProcessCluster implements AutoCloseable {
         /* storeMemoryBytes= */ 16 << 20,
         NodeConfig.DEFAULT_FRAME_RATE_PER_CORE,
         SCRUB_OPTIONS,
+        /* automaticTrustDelay= */ null,
         /* securityDirectory= */ null,
         /* insecure= */ false);
   }

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +36,7 @@ class LostMajorityTest {
     cluster = new TestCluster(directory, /* nodeCount= */ 3, /* shardCount= */ 3);
     cluster.start();
     LocalCluster processes = cluster.processes;
-    commitNotes(0, "kept");
+    cluster.commitNotes(0, NOTE_COUNT, "kept");
     processes.waitUntil(
         status ->
             status.getNode(0).maxLag() == 0
@@ -46,7 +45,7 @@ class LostMajorityTest {
     processes.getNode(0).requestStop();
     processes.getNode(0).waitForStop();
     processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);
-    commitNotes(1, "lost");
+    cluster.commitNotes(1, NOTE_COUNT, "lost");
     processes.kill();
     processes.startNode(0);
     processes.waitUntil(status -> status.getNode(0).state() == NodeState.RECOVERING, START_TIMEOUT);
@@ -61,14 +60,14 @@ class LostMajorityTest {
         "cluster recover --accept-data-loss --lost-nodes=1,2 --yes",
         0,
         "Shards [0, 1, 2]: recovered from the log of node 0, and COMMITS MAY BE LOST");
-    assertNotes(0, "kept");
-    commitNotes(0, "new");
+    cluster.assertNotes(0, NOTE_COUNT, "kept");
+    cluster.commitNotes(0, NOTE_COUNT, "new");
 
     cluster.start();
     processes.waitUntil(status -> status.findUnsafeStopReason(0).isEmpty(), START_TIMEOUT);
     processes.getNode(0).kill();
     processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);
-    assertNotes(1, "new");
+    cluster.assertNotes(1, NOTE_COUNT, "new");
     assertThat(readExports(1))
         .filteredOn(line -> line.contains("\"value\":\"lost\""))
         .hasSizeGreaterThanOrEqualTo(NOTE_COUNT);
@@ -96,21 +95,5 @@ class LostMajorityTest {
         TestCluster.runCommand((command + " --endpoints=" + cluster.getEndpoint(0)).split(" "));
     assertThat(reply.text()).contains(expectedText);
     assertThat(reply.status()).as(reply.text()).isEqualTo(expectedExitCode);
-  }
-
-  private void commitNotes(int nodeId, String value) throws Exception {
-    String[] puts =
-        IntStream.range(0, NOTE_COUNT)
-            .mapToObj(index -> TestCluster.formatPut("note/" + index, value, "any"))
-            .toArray(String[]::new);
-    Reply reply = cluster.commit(nodeId, value, puts);
-    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
-  }
-
-  private void assertNotes(int nodeId, String expectedValue) throws Exception {
-    for (int index = 0; index < NOTE_COUNT; index++) {
-      assertThat(cluster.readRecord(nodeId, "note/" + index).path("value").asString())
-          .isEqualTo(expectedValue);
-    }
   }
 }

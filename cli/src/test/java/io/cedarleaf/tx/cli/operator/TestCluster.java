@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cedarleaf.tx.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,7 +36,8 @@ final class TestCluster {
 
   final LocalCluster processes;
 
-  TestCluster(Path directory, int nodeCount, int shardCount) throws IOException {
+  TestCluster(Path directory, int nodeCount, int shardCount, String... nodeOptions)
+      throws IOException {
     processes =
         new LocalCluster(
             directory,
@@ -41,7 +46,9 @@ final class TestCluster {
                 shardCount,
                 LocalCluster.Settings.findFreeBasePort(nodeCount),
                 List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"),
-                List.of("--loops=2", "--store-memory-mib=64")));
+                Stream.concat(
+                        Stream.of("--loops=2", "--store-memory-mib=64"), Stream.of(nodeOptions))
+                    .toList()));
   }
 
   void start() throws IOException, InterruptedException {
@@ -86,6 +93,23 @@ final class TestCluster {
   JsonNode readRecord(int nodeId, String partition) throws IOException, InterruptedException {
     String body = "{\"keys\": [{\"partition\": \"" + partition + "\"}]}";
     return send(nodeId, "POST", "/v1/read", body).parseJson().requiredAt("/records/0");
+  }
+
+  /** Writes value to noteCount notes, in one transaction whose ID is value. */
+  void commitNotes(int nodeId, int noteCount, String value) throws Exception {
+    String[] puts =
+        IntStream.range(0, noteCount)
+            .mapToObj(index -> formatPut("note/" + index, value, "any"))
+            .toArray(String[]::new);
+    Reply reply = commit(nodeId, value, puts);
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+  }
+
+  void assertNotes(int nodeId, int noteCount, String expectedValue) throws Exception {
+    for (int index = 0; index < noteCount; index++) {
+      assertThat(readRecord(nodeId, "note/" + index).path("value").asString())
+          .isEqualTo(expectedValue);
+    }
   }
 
   static String formatPut(String partition, String value, String expectedVersion) {

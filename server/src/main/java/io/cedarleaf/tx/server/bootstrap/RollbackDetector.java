@@ -12,6 +12,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.server.config.ConfigurationException;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.file.DiskDirectory;
@@ -137,7 +138,7 @@ public final class RollbackDetector implements Closeable {
    */
   private @Nullable Path earlierWitnessFile;
 
-  private boolean isFailing;
+  private volatile boolean isFailing;
 
   public RollbackDetector(Path dataDirectory, LogDirectory marks, NodeMetadata metadata)
       throws IOException {
@@ -195,6 +196,7 @@ public final class RollbackDetector implements Closeable {
     // mutation rollback-earlier-witness: replace statement with `long value =
     // getOwnValue(witness);`
     long value = Math.max(getOwnValue(witness), readEarlierWitness());
+    long witnessValue = value;
     for (Path file : counterFiles.reversed()) {
       // mutation rollback-missing-loop-counter: delete `predatesCounter(file) ? 0 :`
       long storedValue =
@@ -208,6 +210,12 @@ public final class RollbackDetector implements Closeable {
       value = Math.max(value, storedValue);
     }
     counter = new Counter(counter.directoryId(), value);
+    // A crash leaves the witness one increment behind. An older one has missed increments.
+    // mutation rollback-missing-witness: delete `witnessValue == 0 ||`
+    // mutation rollback-stale-witness: delete `|| witnessValue < value - 1`
+    if (witnessValue == 0 || witnessValue < value - 1) {
+      ReplicaMarks.markUnverifiedReplicas(marks, metadata.getClusterMap(), metadata.getNodeId());
+    }
     if (!outdatedFiles.isEmpty()) {
       logger.warn(
           "The data directory is an old copy or was wiped, so its replicas are lost: {} are behind counter={}",
@@ -303,9 +311,20 @@ public final class RollbackDetector implements Closeable {
     try {
       executor.submit(task).get(timeout.toMillis(), MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
+      isFailing = true;
       reportFailure(e);
     }
     var _ = executor.scheduleWithFixedDelay(task, INTERVAL_MILLIS, INTERVAL_MILLIS, MILLISECONDS);
+  }
+
+  /** Throws if the last increment has failed, since an older copy would then match the witness. */
+  public void checkCounting(String option) {
+    if (isFailing) {
+      throw new ConfigurationException(
+          ("%s needs the outside counter %s, which cannot be written; give this user access to it,"
+                  + " or set %s to another directory")
+              .formatted(option, witnessFile, GrowthRecord.DIRECTORY_VARIABLE));
+    }
   }
 
   @Override

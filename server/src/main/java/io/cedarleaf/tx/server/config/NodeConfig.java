@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param loopCount null accepts the data directory's count, or the default for a new directory
  * @param storeMemoryBytes the size of the store's caches and write buffers
  * @param maxFrameRate the frames per second to and from other nodes above which messages wait
+ * @param automaticTrustDelay the time without a leader after which a replica trusts its disk; null
+ *     leaves that to an operator
  * @param securityDirectory holds the certificates and tokens; null selects plaintext
  * @param insecure permits plaintext on addresses other than loopback
  */
@@ -40,6 +42,7 @@ public record NodeConfig(
     long storeMemoryBytes,
     int maxFrameRate,
     ScrubOptions scrub,
+    @Nullable Duration automaticTrustDelay,
     @Nullable Path securityDirectory,
     boolean insecure) {
   public static final int DEFAULT_SHARD_COUNT = 60;
@@ -49,6 +52,11 @@ public record NodeConfig(
   private static final int MAX_SCRUB_MIB_PER_SECOND = 10_000;
   private static final int MAX_SCRUB_INTERVAL_DAYS = 7;
   private static final int MAX_FRAME_RATE = 100_000_000;
+
+  /** Exceeds the time that an election after a power cut takes. */
+  private static final int MIN_TRUST_DELAY_SECONDS = 5;
+
+  private static final int MAX_TRUST_DELAY_DAYS = 30;
 
   /** Fits the longest DNS name and a port. */
   private static final int MAX_NAME_LENGTH = 260;
@@ -107,6 +115,14 @@ public record NodeConfig(
       throw new ConfigurationException(
           "--scrub-interval is %d s; it must be positive and at most %d days"
               .formatted(scrub.interval().toSeconds(), MAX_SCRUB_INTERVAL_DAYS));
+    }
+    if (automaticTrustDelay != null
+        && (automaticTrustDelay.toSeconds() < MIN_TRUST_DELAY_SECONDS
+            || automaticTrustDelay.compareTo(Duration.ofDays(MAX_TRUST_DELAY_DAYS)) > 0)) {
+      throw new ConfigurationException(
+          "--trust-disk-after is %d s; it must be between %d s and %d days, or omitted"
+              .formatted(
+                  automaticTrustDelay.toSeconds(), MIN_TRUST_DELAY_SECONDS, MAX_TRUST_DELAY_DAYS));
     }
     if (storeMemoryBytes < MIN_STORE_MEMORY_MIB << 20) {
       throw new ConfigurationException(

@@ -21,6 +21,7 @@ import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.loop.disk.IdleDiskProbe;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.lifecycle.AutomaticTrust;
 import io.cedarleaf.tx.server.loop.lifecycle.RecoveryHandler;
 import io.cedarleaf.tx.server.loop.lifecycle.ReplicaSet;
 import io.cedarleaf.tx.server.loop.maintenance.LogCompactor;
@@ -61,6 +62,7 @@ import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,6 +98,7 @@ public final class NodeLoop implements AutoCloseable {
   private final MapAgent mapAgent;
   private final ReplicaSet replicaSet;
   private final RecoveryHandler recoveries;
+  private final AutomaticTrust automaticTrust;
   private final FrameRouter router;
   private final RequestInbox inbox;
   private final IntentMemory intentMemory;
@@ -177,6 +180,7 @@ public final class NodeLoop implements AutoCloseable {
         new ReplicaSet(
             context, disk, snapshotReceiver, exporter, new ReplicaHost(), replicasByGroup);
     recoveries = new RecoveryHandler(context, replicaSet, replicasByGroup);
+    automaticTrust = new AutomaticTrust(context, disk.getMarks(), recoveries, replicasByGroup);
     membership = new MembershipComponent(context, environment, disk, health, mapAgent);
     components =
         List.of(
@@ -201,6 +205,7 @@ public final class NodeLoop implements AutoCloseable {
             exporter,
             replicaSet,
             recoveries,
+            automaticTrust,
             moves,
             membership);
     var handlers = new RecordHandlers();
@@ -366,6 +371,11 @@ public final class NodeLoop implements AutoCloseable {
   /** Recovers this loop's groups as admin.proto describes, and calls callback exactly once. */
   public void recoverGroups(RecoveryRequest request, Consumer<List<GroupRecovery>> callback) {
     context.runTask(() -> recoveries.startRecovery(request, callback));
+  }
+
+  /** See {@link AutomaticTrust}. */
+  public void enableAutomaticTrust(Duration delay) {
+    automaticTrust.enableAfter(delay);
   }
 
   /** Starts a transfer of the leadership of group. Returns false if that is not possible now. */

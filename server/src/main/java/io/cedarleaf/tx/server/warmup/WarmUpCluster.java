@@ -146,6 +146,7 @@ public final class WarmUpCluster implements Closeable, InProcessNetwork {
         STORE_MEMORY_BYTES,
         NodeConfig.DEFAULT_FRAME_RATE_PER_CORE,
         ScrubOptions.DEFAULT,
+        /* automaticTrustDelay= */ null,
         /* securityDirectory= */ null,
         /* insecure= */ false);
   }

@@ -264,6 +264,7 @@ class BootstrapTest {
         64 << 20,
         NodeConfig.DEFAULT_FRAME_RATE_PER_CORE,
         ScrubOptions.DEFAULT,
+        /* automaticTrustDelay= */ null,
         /* securityDirectory= */ null,
         /* insecure= */ false);
   }

@@ -157,6 +157,7 @@ class JoinerTest {
         founder.storeMemoryBytes(),
         founder.maxFrameRate(),
         founder.scrub(),
+        /* automaticTrustDelay= */ null,
         /* securityDirectory= */ null,
         /* insecure= */ false);
   }

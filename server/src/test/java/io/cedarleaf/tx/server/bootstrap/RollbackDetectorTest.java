@@ -128,6 +128,44 @@ class RollbackDetectorTest {
     assertThat(startsAsOldCopy(original)).isTrue();
   }
 
+  @Test
+  void verifiesADirectoryThatMatchesItsWitness() throws Exception {
+    assertThat(startsUnverified(original)).isFalse();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-missing-witness",
+      rule = "A directory without a witness file is unverified.")
+  void doesNotVerifyANewDirectory() throws Exception {
+    assertThat(original.resolve("marks/0.unverified")).exists();
+    Files.delete(witnessFile);
+    assertThat(startsUnverified(original)).isTrue();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-stale-witness",
+      rule = "A witness file that has missed increments verifies nothing.")
+  void doesNotVerifyADirectoryThatIsFarAheadOfItsWitness() throws Exception {
+    byte[] staleWitness = Files.readAllBytes(witnessFile);
+    runNode(original, METADATA);
+    Files.write(witnessFile, staleWitness);
+    assertThat(startsUnverified(original)).isTrue();
+  }
+
+  @Test
+  void reportsAWitnessThatCannotBeWritten() throws Exception {
+    try (var detector = createDetector(original, Duration.ofMinutes(1))) {
+      detector.markReplicasIfRolledBack();
+      Files.delete(witnessFile);
+      Files.createDirectory(witnessFile);
+      detector.startCounting(METADATA::getClusterMap, _ -> LogEnd.ZERO);
+      assertThatThrownBy(() -> detector.checkCounting("--option"))
+          .hasMessageContainingAll("--option", witnessFile.toString());
+    }
+  }
+
   /** Only the replicas of that loop are lost. */
   @Test
   void acceptsADirectoryWhoseLoopDirectoryIsMissing() throws Exception {
@@ -459,6 +497,13 @@ class RollbackDetectorTest {
   private static boolean startsAsOldCopy(Path directory) throws Exception {
     runNode(directory, METADATA);
     return Files.exists(directory.resolve("marks/0.outdated"));
+  }
+
+  private static boolean startsUnverified(Path directory) throws Exception {
+    Path mark = directory.resolve("marks/0.unverified");
+    Files.deleteIfExists(mark);
+    runNode(directory, METADATA);
+    return Files.exists(mark);
   }
 
   private static void runNode(Path directory, NodeMetadata metadata) throws Exception {

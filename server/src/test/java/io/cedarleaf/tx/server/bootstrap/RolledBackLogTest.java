@@ -68,6 +68,9 @@ class RolledBackLogTest {
     logDirectory = dataDirectory.resolve("loop-1/log");
     marks = new DiskDirectory(dataDirectory.resolve("marks"));
     runNode();
+    // The replicas of a new directory are unverified until their first admission.
+    marks.deleteFile("0.unverified");
+    marks.deleteFile("1.unverified");
   }
 
   @Test
@@ -82,7 +85,8 @@ class RolledBackLogTest {
     restoreLog(copy);
     runNode();
 
-    assertThat(listMarks()).containsExactlyInAnyOrder("1.outdated", "map.unconfirmed");
+    assertThat(listMarks())
+        .containsExactlyInAnyOrder("1.outdated", "1.unverified", "map.unconfirmed");
   }
 
   /** A copy of a running node has read the log, and the counters only after the node's stop. */
@@ -159,7 +163,7 @@ class RolledBackLogTest {
     }
     runNode();
     runNode();
-    assertThat(listMarks()).isEmpty();
+    assertThat(listMarks()).containsExactlyInAnyOrder("0.unverified", "1.unverified");
   }
 
   /** The segment sequence of the replacement starts at 1 again. */

@@ -39,6 +39,11 @@ public final class ReplicaMarks {
     LOST,
     /** Possibly the same: the data directory or the log is an old copy. Ends like LOST. */
     OUTDATED,
+    /**
+     * Possibly the same: no outside counter has shown that the directory is current. It only
+     * excludes an automatic trust, and ends when the replica is admitted.
+     */
+    UNVERIFIED,
     /** Rows of the store. Ends when a snapshot has replaced them. */
     DAMAGED,
     /** Rows, on purpose, for an install. A crash during an install must not count as damage. */
@@ -154,6 +159,9 @@ public final class ReplicaMarks {
       int nodeId,
       IntPredicate isOutdated)
       throws IOException {
+    // A replica of two voters can stop being lost before it has caught up.
+    // mutation automatic-trust-old-copy: delete statement
+    createMarks(directory, map, nodeId, Kind.UNVERIFIED, isOutdated);
     createMarks(target, map, nodeId, Kind.OUTDATED, isOutdated);
     target.sync();
     List<String> names = directory.listFiles();
@@ -165,6 +173,13 @@ public final class ReplicaMarks {
       }
     }
     markUnconfirmedMap(directory);
+  }
+
+  /** Marks the replicas of nodeId in map before any loop starts. Blocks until that is durable. */
+  public static void markUnverifiedReplicas(LogDirectory directory, ClusterMap map, int nodeId)
+      throws IOException {
+    createMarks(directory, map, nodeId, Kind.UNVERIFIED, _ -> true);
+    directory.sync();
   }
 
   /** Returns whether map gives nodeId a replica in groupFilter without an OUTDATED mark. */
@@ -275,13 +290,16 @@ public final class ReplicaMarks {
                 switch (kind) {
                   case NEW, ADDED, COPIED, QUARANTINED, INCONSISTENT -> true;
                   case LOST, OUTDATED -> replica.getRaft().isLost();
+                  case UNVERIFIED -> replica.getRaft().isRecovering();
                   case DAMAGED -> replica.isDamaged();
                   case ERASED -> replica.getRaft().getStoreState().isErased();
                 };
             if (!applies && hasMark(group, kind)) {
               removeMark(group, kind);
               // The replica of a wiped directory has both LOST and OUTDATED, and counts once.
-              if (kind != Kind.ERASED && !(kind == Kind.LOST && hasMark(group, Kind.OUTDATED))) {
+              if (kind != Kind.ERASED
+                  && kind != Kind.UNVERIFIED
+                  && !(kind == Kind.LOST && hasMark(group, Kind.OUTDATED))) {
                 context.countEvent(LoopEvent.REPLICA_REPAIRED);
               }
             }

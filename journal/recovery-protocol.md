@@ -72,4 +72,4 @@ a listed node's shards have usually moved by the time that it returns.
 | Lifetime | 14 days, or until the disk is low | Deleted data must leave every file within 30 days, and an export must not make its node refuse writes |
 
 It omits undecided intents that are only in a checkpoint. A follower that had not applied a discarded commit truncates it like any other entry, without an export.
-A crash during the export that precedes a deletion does not repeat it.
+A crash during the export that precedes a deletion did not repeat it at first; see [H101](bugs/H101-restart-skips-export.md).

@@ -4,18 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Two replicas of shard 0 have a commit, and return after the third has recovered without it. */
@@ -65,6 +71,131 @@ class ReplicaExportTest extends ScriptedTest {
       name = "recovery-export-before-deletion",
       rule = "A replica that has missed a loss is exported before its deletion.")
   void exportsAReplicaThatHasMovedAway() throws IOException {
+    SimulatedNode node = discardCommitAndMoveShard();
+
+    node.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getEventCounts().get("replica_deleted")).isPositive();
+    assertThat(readExport(node)).anyMatch(line -> line.contains(TEXT_JSON));
+    listedNodes.getLast().start();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "recovery-export-after-restart",
+      rule = "A start repeats the export that must precede a deletion.")
+  @DetectsMutation(
+      name = "recovery-export-unique-name",
+      rule = "A repeated export has its own file.")
+  void repeatsAnExportThatARestartHasInterrupted() throws IOException {
+    SimulatedNode node = discardCommitAndMoveShard();
+    node.start();
+    cluster.runUntil(() -> !listExports(node).isEmpty(), Duration.ofSeconds(10));
+    node.kill();
+    String partialName = listExports(node).getFirst();
+    assertThat(partialName).endsWith(".partial");
+    // The second export begins in the same second as the first.
+    node.shiftClock(Duration.ofNanos(-(getNowNanos() % SECOND.toNanos())));
+
+    node.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getEventCounts().get("replica_deleted")).isPositive();
+    assertThat(listExports(node)).hasSize(2).contains(partialName);
+    getLogDirectory(node).deleteFile(partialName);
+    assertThat(readExport(node))
+        .doesNotHaveDuplicates()
+        .anyMatch(line -> line.startsWith("{\"log_index\"") && line.contains(TEXT_JSON));
+    listedNodes.getLast().start();
+  }
+
+  @Test
+  void exportsExpiryTimes() throws IOException {
+    startCluster(ClusterConfig.create(3, 1));
+    long timestamp =
+        discardCommit(
+            Duration.ofSeconds(35),
+            Steps.put(
+                getKey(0, "note"),
+                ByteString.copyFromUtf8(TEXT),
+                Versions.ANY,
+                Duration.ofDays(1)));
+
+    startListedNodes();
+
+    assertThat(readExport(listedNodes.getFirst()))
+        .filteredOn(line -> line.contains(TEXT_JSON))
+        .hasSize(2)
+        .allMatch(
+            line ->
+                line.contains(
+                    "\"expires_at\":\""
+                        + (timestamp + Timestamps.toInterval(Duration.ofDays(1)))
+                        + "\""));
+  }
+
+  @Test
+  void exportsALoggedRangeDeletion() throws IOException {
+    startCluster(ClusterConfig.create(3, 1));
+    long timestamp = discardCommit(SECOND, createRangeDeletion());
+
+    startListedNodes();
+
+    assertThat(readExport(listedNodes.getFirst()))
+        .anyMatch(
+            line ->
+                line.startsWith("{\"log_index\"") && line.endsWith(formatRangeFields(timestamp)));
+  }
+
+  /** The leader writes one tombstone per tick, so the range is still pending at the checkpoint. */
+  @Test
+  void exportsAPendingRangeDeletion() throws IOException {
+    LoopOptions defaults = LoopOptions.DEFAULT;
+    TransactionOptions limits = defaults.transactions();
+    var slowExpansion =
+        new TransactionOptions(
+            limits.snapshotLifetime(),
+            limits.maxRequestCount(),
+            limits.maxRequestBytes(),
+            limits.foldDeltaCount(),
+            limits.maxDirectTimestampNodeCount(),
+            /* batchKeyCount= */ 1);
+    startCluster(
+        ClusterConfig.create(3, 1)
+            .withOptions(
+                new LoopOptions(
+                    slowExpansion,
+                    defaults.raft(),
+                    defaults.log(),
+                    defaults.retention(),
+                    defaults.maxStoreBacklogBytes(),
+                    defaults.snapshotChunkBytes(),
+                    defaults.batching(),
+                    defaults.scrub())));
+    Step[] puts =
+        IntStream.range(0, 4_000)
+            .mapToObj(index -> Steps.put(getKey(0, "a" + index), ByteString.EMPTY, Versions.ANY))
+            .toArray(Step[]::new);
+    assertCommitted(execute(createCommit(0, puts)));
+    long timestamp = discardCommit(Duration.ofSeconds(35), createRangeDeletion());
+
+    startListedNodes();
+
+    assertThat(readExport(listedNodes.getFirst())).contains("{" + formatRangeFields(timestamp));
+  }
+
+  private Step createRangeDeletion() {
+    return Steps.deleteRange(ItemRange.ofPrefix(getKey(0, "").getPartition(), "a"));
+  }
+
+  private String formatRangeFields(long timestamp) {
+    return "\"type\":\"delete_range\",\"commit_timestamp\":\"%d\",\"partition\":\"%s\",\"start\":\"a\",\"end\":\"b\"}"
+        .formatted(timestamp, getKey(0, "").getPartition());
+  }
+
+  /** Returns a listed node, which is down and which the map no longer gives the shard. */
+  private SimulatedNode discardCommitAndMoveShard() {
     MoveSettings settings =
         MoveSettings.newBuilder()
             .setRebuildDelayMillis(10_000)
@@ -76,13 +207,7 @@ class ReplicaExportTest extends ScriptedTest {
     cluster.waitUntil(
         "the shard has left the listed node",
         () -> !cluster.getMap().getShards(0).getNodeIdsList().contains(node.getId()));
-
-    node.start();
-    cluster.runFor(Duration.ofSeconds(10));
-
-    assertThat(cluster.getEventCounts().get("replica_deleted")).isPositive();
-    assertThat(readExport(node)).anyMatch(line -> line.contains(TEXT_JSON));
-    listedNodes.getLast().start();
+    return node;
   }
 
   @Test
@@ -101,9 +226,17 @@ class ReplicaExportTest extends ScriptedTest {
     assertThat(listExports(listedNodes.getLast())).hasSize(1);
   }
 
-  /** After an idleTime of 35 s, a checkpoint covers the commit. */
   private void discardCommit(ClusterConfig config, Duration idleTime) {
     startCluster(config);
+    discardCommit(
+        idleTime,
+        Steps.put(getKey(0, "note"), ByteString.copyFromUtf8(TEXT), Versions.ANY),
+        Steps.append(getKey(0, "log"), ByteString.fromHex("ff")),
+        Steps.add(getKey(0, "counter"), -7));
+  }
+
+  /** Returns the commit timestamp. After an idleTime of 35 s, a checkpoint covers the commit. */
+  private long discardCommit(Duration idleTime, Step... steps) {
     List<SimulatedNode> replicas =
         cluster.getMap().getShards(0).getNodeIdsList().stream().map(cluster::getNode).toList();
     listedNodes = replicas.subList(0, 2);
@@ -112,15 +245,7 @@ class ReplicaExportTest extends ScriptedTest {
     cluster.runFor(SECOND);
     // The history's check permits no lost commit.
     var response = new CompletableFuture<Response>();
-    listedNodes
-        .getFirst()
-        .submitRequest(
-            createCommit(
-                0,
-                Steps.put(getKey(0, "note"), ByteString.copyFromUtf8(TEXT), Versions.ANY),
-                Steps.append(getKey(0, "log"), ByteString.fromHex("ff")),
-                Steps.add(getKey(0, "counter"), -7)),
-            response::complete);
+    listedNodes.getFirst().submitRequest(createCommit(0, steps), response::complete);
     assertCommitted(cluster.waitFor(response));
     cluster.runFor(idleTime);
     listedNodes.forEach(SimulatedNode::kill);
@@ -132,6 +257,7 @@ class ReplicaExportTest extends ScriptedTest {
             node ->
                 node.acceptDataLoss(listedNodes.getFirst().getId(), listedNodes.getLast().getId()));
     cluster.waitForLeader(0);
+    return response.join().getOutcome().getCommitTimestamp();
   }
 
   private void startListedNodes() {

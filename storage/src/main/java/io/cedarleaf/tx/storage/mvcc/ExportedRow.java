@@ -8,8 +8,11 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.storage.key.RecordKey;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.RowChunk;
+import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,43 +20,64 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value set for a value or a log entry, unless it is lost
  * @param amount set for a counter's total or delta
+ * @param expiresAt 0 except for a value with a TTL
  */
 public record ExportedRow(
-    String type, Key key, long timestamp, @Nullable ByteString value, @Nullable Long amount) {
-  /** Omits the rows that hold no user data. */
-  public static List<ExportedRow> decodeChunk(int group, ByteString chunk) {
+    String type,
+    Key key,
+    long timestamp,
+    @Nullable ByteString value,
+    @Nullable Long amount,
+    long expiresAt) {
+  private static final Map<Byte, String> NAMES_BY_TYPE =
+      Map.of(
+          RecordKey.VALUE,
+          "value",
+          RecordKey.LOG_ENTRY,
+          "log_entry",
+          RecordKey.COUNTER_BASE,
+          "total",
+          RecordKey.DELTA,
+          "delta",
+          RecordKey.TOMBSTONE,
+          "tombstone",
+          RecordKey.TRIM,
+          "trim");
+
+  /** The versions and the state rows of one chunk. */
+  public record Chunk(List<ExportedRow> versions, List<StateRow> stateRows) {}
+
+  public static Chunk decodeChunk(int group, ByteString chunk) {
     ByteString rows =
         verifyNotNull(
             GroupExport.removeChecksum(chunk), "a chunk of group=%s fails its checksum", group);
-    List<ExportedRow> result = new ArrayList<>();
+    var result = new Chunk(new ArrayList<>(), new ArrayList<>());
     for (RowChunk.Row row : GroupExport.parseChunk(group, rows)) {
-      ExportedRow decoded = row.getTable() == Table.DATA.getId() ? decodeRow(row) : null;
-      if (decoded != null) {
-        result.add(decoded);
+      byte[] rowKey = row.getKey().toByteArray();
+      if (row.getTable() == Table.DATA.getId()) {
+        decodeVersion(rowKey, row).ifPresent(result.versions::add);
+      } else if (row.getTable() == Table.METADATA.getId() && GroupKeys.isStateKey(rowKey)) {
+        result.stateRows.add(GroupKeys.decodeStateRow(rowKey, row.getValue()));
       }
     }
     return result;
   }
 
-  private static @Nullable ExportedRow decodeRow(RowChunk.Row row) {
-    byte[] rowKey = row.getKey().toByteArray();
+  private static Optional<ExportedRow> decodeVersion(byte[] rowKey, RowChunk.Row row) {
     RecordKey recordKey = RecordKey.extractFromRow(rowKey);
-    Key key = recordKey.decodeKey();
-    long timestamp = recordKey.getTimestamp(rowKey);
-    ByteString value = row.hasLostLength() ? null : row.getValue();
-    return switch (recordKey.getType(rowKey)) {
-      case RecordKey.VALUE -> new ExportedRow("value", key, timestamp, value, null);
-      case RecordKey.LOG_ENTRY -> new ExportedRow("log_entry", key, timestamp, value, null);
-      case RecordKey.COUNTER_BASE ->
-          new ExportedRow("total", key, timestamp, null, decodeAmount(row));
-      case RecordKey.DELTA -> new ExportedRow("delta", key, timestamp, null, decodeAmount(row));
-      case RecordKey.TOMBSTONE -> new ExportedRow("tombstone", key, timestamp, null, null);
-      case RecordKey.TRIM -> new ExportedRow("trim", key, timestamp, null, null);
-      default -> null;
-    };
-  }
-
-  private static long decodeAmount(RowChunk.Row row) {
-    return Longs.fromByteArray(row.getValue().toByteArray());
+    byte type = recordKey.getType(rowKey);
+    boolean hasValue =
+        (type == RecordKey.VALUE || type == RecordKey.LOG_ENTRY) && !row.hasLostLength();
+    boolean hasAmount = type == RecordKey.COUNTER_BASE || type == RecordKey.DELTA;
+    return Optional.ofNullable(NAMES_BY_TYPE.get(type))
+        .map(
+            name ->
+                new ExportedRow(
+                    name,
+                    recordKey.decodeKey(),
+                    recordKey.getTimestamp(rowKey),
+                    hasValue ? row.getValue() : null,
+                    hasAmount ? Longs.fromByteArray(row.getValue().toByteArray()) : null,
+                    recordKey.getExpiresAt(rowKey)));
   }
 }

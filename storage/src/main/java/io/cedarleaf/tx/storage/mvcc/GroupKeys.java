@@ -52,6 +52,10 @@ record GroupKeys(int group) {
     return buffer.array();
   }
 
+  static boolean isStateKey(byte[] metadataKey) {
+    return metadataKey[Integer.BYTES] << 24 == STATE_ROW;
+  }
+
   static ShardStore.StateRow decodeStateRow(byte[] key, ByteString value) {
     int start = Table.PREFIX_BYTES + 1;
     return new ShardStore.StateRow(

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.TransactionId;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param commitTimestamp 0 for an intent, and for the resolution that drops one
  * @param value set for a value or a log entry
  * @param amount set for a counter's delta
+ * @param range set, instead of key, for a range deletion
+ * @param ttlInterval see {@link EffectList#getTtlInterval}
  */
 public record LoggedWrite(
     String type,
@@ -29,14 +32,17 @@ public record LoggedWrite(
     long commitTimestamp,
     @Nullable Key key,
     @Nullable ByteString value,
-    @Nullable Long amount) {
+    @Nullable Long amount,
+    @Nullable ItemRange range,
+    long ttlInterval) {
   private static final Set<EffectType> ROW_TYPES =
       Set.of(
           EffectType.VALUE,
           EffectType.TOMBSTONE,
           EffectType.DELTA,
           EffectType.LOG_ENTRY,
-          EffectType.TRIM);
+          EffectType.TRIM,
+          EffectType.DELETE_RANGE);
 
   public static List<LoggedWrite> decodeEntry(ByteString data) {
     var collector = new Collector();
@@ -68,14 +74,17 @@ public record LoggedWrite(
         EffectType type = effects.getType();
         if (ROW_TYPES.contains(type)) {
           boolean hasValue = type == EffectType.VALUE || type == EffectType.LOG_ENTRY;
+          boolean isRange = type == EffectType.DELETE_RANGE;
           writes.add(
               new LoggedWrite(
                   type.name().toLowerCase(Locale.ROOT),
                   id,
                   commitTimestamp,
-                  effects.getKey().decodeKey(),
+                  isRange ? null : effects.getKey().decodeKey(),
                   hasValue ? effects.wrapValue(ValueSlice.NO_LOG_POSITION).toByteString() : null,
-                  type == EffectType.DELTA ? effects.getDelta() : null));
+                  type == EffectType.DELTA ? effects.getDelta() : null,
+                  isRange ? effects.decodeRange().decodeItems() : null,
+                  effects.getTtlInterval()));
         }
       }
     }
@@ -85,7 +94,14 @@ public record LoggedWrite(
       TransactionId resolvedId = TransactionIds.createId(resolution.idHigh(), resolution.idLow());
       writes.add(
           new LoggedWrite(
-              "resolution", resolvedId, resolution.commitTimestamp(), null, null, null));
+              "resolution",
+              resolvedId,
+              resolution.commitTimestamp(),
+              null,
+              null,
+              null,
+              null,
+              /* ttlInterval= */ 0));
     }
   }
 }

@@ -62,9 +62,15 @@ public final class PendingRangeTable {
 
   /** rows are in the order of their keys, and so of the timestamps. */
   void restore(List<StateRow> rows) {
-    setRanges(
-        rows.stream().filter(row -> row.table() == STATE_TABLE).map(PendingRangeTable::decodeRow));
+    setRanges(decodeRanges(rows));
     storedRanges = ImmutableSet.copyOf(ranges.ranges());
+  }
+
+  /** Ignores the rows of other tables. */
+  public static Stream<DeletedRange> decodeRanges(List<StateRow> rows) {
+    return rows.stream()
+        .filter(row -> row.table() == STATE_TABLE)
+        .map(PendingRangeTable::decodeRow);
   }
 
   private void setRanges(Stream<DeletedRange> next) {

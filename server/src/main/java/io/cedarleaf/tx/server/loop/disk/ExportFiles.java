@@ -55,7 +55,17 @@ public final class ExportFiles {
   }
 
   public Output createOutput(int group) {
-    return new Output(group, getEpochSeconds());
+    long epochSeconds = getEpochSeconds();
+    // An export that a restart repeats must neither extend nor replace the earlier file.
+    // mutation recovery-export-unique-name: delete statement
+    while (epochSecondsByName.containsKey(formatName(group, epochSeconds))) {
+      epochSeconds++;
+    }
+    return new Output(group, epochSeconds);
+  }
+
+  private static String formatName(int group, long epochSeconds) {
+    return "discarded-" + group + "-" + epochSeconds + ".jsonl";
   }
 
   /** Deletes the exports that have reached their lifetime, or all if isDiskLow. */
@@ -102,7 +112,7 @@ public final class ExportFiles {
 
     private Output(int group, long epochSeconds) {
       this.epochSeconds = epochSeconds;
-      name = "discarded-" + group + "-" + epochSeconds + ".jsonl";
+      name = formatName(group, epochSeconds);
     }
 
     /** Runs encoder in the background. callback learns whether its result has been appended. */

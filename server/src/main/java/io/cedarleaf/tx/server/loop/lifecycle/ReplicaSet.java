@@ -79,11 +79,14 @@ public final class ReplicaSet implements LoopComponent {
     followedMap = context.getMap();
   }
 
-  /** Loads the replicas, and resumes the deletions that a crash has interrupted. */
+  /** Loads the replicas, and resumes the exports and deletions that a crash has interrupted. */
   public void startLoading() {
     for (int group : disk.getLog().getGroups()) {
       if (!isListed(group)) {
-        deleter.deleteLater(group, disk.getStore().openReplica(group));
+        ReplicaStore store = disk.getStore().openReplica(group);
+        // mutation recovery-export-after-restart: delete statement
+        exporter.requestStoredExport(group, store, Sharding.getLossTerm(context.getMap(), group));
+        deleter.deleteLater(group, store);
       }
     }
     followMap();

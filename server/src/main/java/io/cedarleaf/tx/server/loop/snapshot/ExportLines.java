@@ -1,11 +1,14 @@
 package io.cedarleaf.tx.server.loop.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.storage.mvcc.ExportedRow;
+import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
 import io.cedarleaf.tx.transaction.state.LoggedWrite;
+import io.cedarleaf.tx.transaction.state.PendingRangeTable;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,6 +36,13 @@ final class ExportLines {
               json.writeStringProperty("transaction_id", TransactionIds.formatId(write.id()));
               writeChange(json, write.type(), write.key(), write.commitTimestamp());
               writeContent(json, write.value(), write.amount());
+              writeRange(json, write.range());
+              if (write.ttlInterval() != 0) {
+                writeTimestamp(
+                    json,
+                    write.commitTimestamp() == 0 ? "expires_after" : "expires_at",
+                    write.commitTimestamp() + write.ttlInterval());
+              }
             });
       }
     }
@@ -41,12 +51,22 @@ final class ExportLines {
 
   static byte[] encodeRows(int group, ByteString chunk) {
     var output = new ByteArrayOutputStream();
-    for (ExportedRow row : ExportedRow.decodeChunk(group, chunk)) {
+    ExportedRow.Chunk rows = ExportedRow.decodeChunk(group, chunk);
+    for (ExportedRow row : rows.versions()) {
       writeLine(
           output,
           json -> {
             writeChange(json, row.type(), row.key(), row.timestamp());
             writeContent(json, row.value(), row.amount());
+            writeTimestamp(json, "expires_at", row.expiresAt());
+          });
+    }
+    for (DeletedRange range : PendingRangeTable.decodeRanges(rows.stateRows()).toList()) {
+      writeLine(
+          output,
+          json -> {
+            writeChange(json, "delete_range", /* key= */ null, range.timestamp());
+            writeRange(json, range.keys().decodeItems());
           });
     }
     return output.toByteArray();
@@ -70,8 +90,20 @@ final class ExportLines {
       json.writeStringProperty("partition", key.getPartition());
       json.writeStringProperty("item", key.getItem());
     }
-    if (commitTimestamp != 0) {
-      json.writeStringProperty("commit_timestamp", Long.toString(commitTimestamp));
+    writeTimestamp(json, "commit_timestamp", commitTimestamp);
+  }
+
+  private static void writeTimestamp(JsonGenerator json, String name, long timestamp) {
+    if (timestamp != 0) {
+      json.writeStringProperty(name, Long.toString(timestamp));
+    }
+  }
+
+  private static void writeRange(JsonGenerator json, @Nullable ItemRange range) {
+    if (range != null) {
+      json.writeStringProperty("partition", range.partition());
+      json.writeStringProperty("start", range.start());
+      json.writeStringProperty("end", range.end());
     }
   }
 

@@ -45,15 +45,33 @@ public final class ReplicaExporter implements LoopComponent {
   /** Queues an export, once, if the log of replica precedes the loss that groupTerm implies. */
   public void requestExport(ReplicaDriver replica, long groupTerm) {
     RaftReplica raft = replica.getRaft();
-    int group = replica.getGroup();
-    long logOrdinal = Generations.getLossOrdinal(raft.getTermAt(raft.getLastIndex()));
-    long lossOrdinal = Generations.getLossOrdinal(Math.max(groupTerm, raft.getTerm()));
+    if (raft.getLastIndex() > 0 && !raft.getStoreState().isErased()) {
+      queueExport(
+          replica.getGroup(),
+          replica.getStore(),
+          raft.getTermAt(raft.getLastIndex()),
+          Math.max(groupTerm, raft.getTerm()));
+    }
+  }
+
+  /**
+   * Like requestExport, for a replica that is not loaded. Its log is deleted last, so each start
+   * repeats the request until the deletion has finished.
+   */
+  public void requestStoredExport(int group, ReplicaStore store, long groupTerm) {
+    long lastEntryTerm = disk.getLog().getLastEntryTerm(group);
+    if (lastEntryTerm > 0) {
+      queueExport(group, store, lastEntryTerm, Math.max(groupTerm, disk.getLog().getTerm(group)));
+    }
+  }
+
+  private void queueExport(int group, ReplicaStore store, long lastEntryTerm, long groupTerm) {
+    long logOrdinal = Generations.getLossOrdinal(lastEntryTerm);
+    long lossOrdinal = Generations.getLossOrdinal(groupTerm);
     if (lossOrdinal > Math.max(logOrdinal, lossOrdinalsByGroup.getOrDefault(group, 0L))
-        && raft.getLastIndex() > 0
-        && !raft.getStoreState().isErased()
         && group != context.getShardMap().getMetadataGroup()) {
       lossOrdinalsByGroup.put(group, lossOrdinal);
-      pendingStoresByGroup.putIfAbsent(group, replica.getStore());
+      pendingStoresByGroup.putIfAbsent(group, store);
     }
   }
 

@@ -29,6 +29,8 @@ final class ScenarioCommand implements Callable<Integer> {
     OLD_DISKS,
     WIPED_NODE,
     TRUSTED_DEMOTED_NODE,
+    MISSING_MACHINE,
+    MISSING_ZONE,
     CUT_LINK,
     CONTENTION,
     OVERLOAD,
@@ -71,8 +73,18 @@ final class ScenarioCommand implements Callable<Integer> {
 
   private List<ScenarioRun.Finding> runScenario(Scenario scenario)
       throws IOException, ExecutionException, InterruptedException {
-    // With five nodes, some shards can lose their majority while others keep it.
-    int nodeCount = scenario == Scenario.NO_MAJORITY ? 5 : 3;
+    int nodeCount =
+        switch (scenario) {
+          // With five nodes, some shards can lose their majority while others keep it.
+          case NO_MAJORITY -> 5;
+          case MISSING_ZONE -> 2 * PowerCutScenario.ZONE_COUNT;
+          default -> 3;
+        };
+    List<String> nodeOptions =
+        switch (scenario) {
+          case MISSING_MACHINE, MISSING_ZONE -> PowerCutScenario.NODE_OPTIONS;
+          default -> List.of();
+        };
     List<String> jvmOptions =
         switch (scenario) {
           case OVERLOAD -> LoadScenarios.OVERLOAD_JVM_OPTIONS;
@@ -81,11 +93,15 @@ final class ScenarioCommand implements Callable<Integer> {
         };
     try (TemporaryCluster temporary =
             clusterOptions.createCluster(
-                "scenario", nodeCount, ScenarioRun.SHARD_COUNT, jvmOptions, output);
+                "scenario", nodeCount, ScenarioRun.SHARD_COUNT, jvmOptions, nodeOptions, output);
         var run = new ScenarioRun(temporary, output);
         var fullDisk = new FullDiskScenario(run)) {
       switch (scenario) {
         case FULL_DISK -> fullDisk.startOnSmallDisks();
+        case MISSING_MACHINE, MISSING_ZONE -> {
+          run.cluster.setZoneCount(PowerCutScenario.ZONE_COUNT);
+          run.startCluster(/* useProxies= */ false);
+        }
         // A proxy would add to the latency and the CPU time that these measure.
         case CONTENTION, OVERLOAD, RESOURCE_LIMITS -> run.startCluster(/* useProxies= */ false);
         default -> run.startCluster(/* useProxies= */ true);
@@ -96,6 +112,7 @@ final class ScenarioCommand implements Callable<Integer> {
         case OLD_DISKS -> new DiskScenarios(run).runOldDisks();
         case WIPED_NODE -> new DiskScenarios(run).runWipedNode();
         case TRUSTED_DEMOTED_NODE -> new DemotionScenarios(run).runTrustedDemotedNode();
+        case MISSING_MACHINE, MISSING_ZONE -> new PowerCutScenario(run).runScenario();
         case CUT_LINK -> new DemotionScenarios(run).runCutLink();
         case CONTENTION -> new LoadScenarios(run).runContention();
         case OVERLOAD -> new LoadScenarios(run).runOverload(nodeCpus);

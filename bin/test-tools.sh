@@ -31,6 +31,7 @@ command -v mvn >/dev/null || missing_packages+=(maven)
 command -v "${CHROMIUM:-chromium}" >/dev/null || missing_packages+=(chromium)
 command -v python3 >/dev/null || missing_packages+=(python3)
 command -v cc >/dev/null || missing_packages+=(gcc libc6-dev)
+command -v openssl >/dev/null || missing_packages+=(openssl)
 command -v promtool >/dev/null || missing_packages+=(prometheus)
 command -v initdb >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
   missing_packages+=(postgresql)

@@ -52,14 +52,22 @@ static int is_thread(const char *expected_name) {
   return strcmp(name, expected_name) == 0;
 }
 
-static int is_table_file(int descriptor) {
+static int has_path_part(int descriptor, const char *part) {
   char link[64], path[4096] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".sst") != NULL;
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part) != NULL;
+}
+
+static int is_table_file(int descriptor) { return has_path_part(descriptor, ".sst"); }
+
+static int is_failed_sync(int descriptor) {
+  return (is_thread("rocksdb:low") && is_table_file(descriptor) && consume_trigger("fail-compaction-sync")) ||
+         (is_thread("rocksdb:high") && is_table_file(descriptor) && consume_trigger("fail-flush-sync")) ||
+         (has_path_part(descriptor, "MANIFEST") && consume_trigger("fail-manifest-sync"));
 }
 
 int fdatasync(int descriptor) {
-  if (is_thread("rocksdb:low") && is_table_file(descriptor) && consume_trigger("fail-compaction-sync")) {
+  if (is_failed_sync(descriptor)) {
     errno = ENOSPC;
     return -1;
   }

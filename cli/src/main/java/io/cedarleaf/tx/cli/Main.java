@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli;
 
+import java.security.Security;
 import com.google.common.base.Throwables;
 import io.cedarleaf.tx.cli.backup.BackupCommand;
 import io.cedarleaf.tx.cli.backup.ExportCommand;
@@ -87,6 +88,11 @@ public final class Main {
   public static void main(String[] arguments) {
     // gRPC warns, with a stack trace, of each name that does not resolve. The call reports it too.
     grpcLogger.setLevel(Level.SEVERE);
+    // A rescheduled container has a new address. The JVM would use the old one for 30 s, and none
+    // while DNS is down.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "86400");
     // Building every subcommand's model by reflection would slow down each start.
     String name = arguments.length == 0 || arguments[0].equals("help") ? "" : arguments[0];
     List<Class<?>> selected =

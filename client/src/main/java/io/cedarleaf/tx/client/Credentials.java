@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.client;
 
+import java.util.Map;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
@@ -29,6 +31,16 @@ public final class Credentials {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final Pattern TOKEN_SYNTAX = Pattern.compile("[\\w.~+/=-]{1,256}");
+
+  /**
+   * Connects to up to five addresses of a name at once, and uses one that has answered. gRPC's
+   * default waits 30 s for an address that drops packets, and for ever for a silent one.
+   */
+  private static final Map<String, ?> SERVICE_CONFIG =
+      Map.of("loadBalancingConfig", List.of(
+          Map.of("random_subsetting_experimental", Map.of("subsetSize", 5.0, "childPolicy", List.of(Map.of("round_robin", Map.of())))),
+          // For a gRPC release that lacks the first policy.
+          Map.of("round_robin", Map.of())));
 
   private record Sources(Supplier<String> authority, Supplier<String> token) {}
 
@@ -65,7 +77,10 @@ public final class Credentials {
 
   /** Returns a builder of gRPC channels to HOST:PORT that use these credentials. */
   public NettyChannelBuilder createChannelBuilder(String endpoint) {
-    HostAndPort address = HostAndPort.fromString(endpoint);
+    return createSecuredBuilder(HostAndPort.fromString(endpoint)).defaultServiceConfig(SERVICE_CONFIG);
+  }
+
+  private NettyChannelBuilder createSecuredBuilder(HostAndPort address) {
     if (sources == null) {
       return NettyChannelBuilder.forAddress(
           address.getHost(), address.getPort(), InsecureChannelCredentials.create());

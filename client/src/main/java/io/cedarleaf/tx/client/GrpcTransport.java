@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.client;
 
+import java.lang.System.Logger.Level;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnknownFieldSet;
@@ -64,6 +67,12 @@ final class GrpcTransport implements Transport {
   private static final Metadata.Key<String> UPLOAD_PROGRESS =
       Metadata.Key.of(Headers.UPLOAD_PROGRESS, Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final Pattern PROXY_RESET_PATTERN = Pattern.compile("RST_STREAM|HTTP status code (408|413)");
+  private static final String PROXY_ADVICE =
+      ". A proxy may limit the bytes or the duration of a call; nginx needs client_max_body_size 0."
+          + " See 'Proxies' in docs/deployment.md";
+
+  private final AtomicBoolean hasLoggedProxyReset = new AtomicBoolean();
   private final Scheduler scheduler;
   private final Credentials credentials;
 
@@ -103,6 +112,11 @@ final class GrpcTransport implements Transport {
     return status.getCode()
         + ": "
         + (cause == null ? status.getDescription() : Throwables.getRootCause(cause).getMessage());
+  }
+
+  /** A node ends a call with a status. A proxy resets it, or answers with an HTTP error. */
+  private static boolean isProxyReset(Status status) {
+    return PROXY_RESET_PATTERN.matcher(String.valueOf(status.getDescription())).find();
   }
 
   /** Returns whether other credentials are needed, so that a retry would fail in the same way. */
@@ -241,6 +255,14 @@ final class GrpcTransport implements Transport {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      if (isProxyReset(status)) {
+        String cause = formatStatus(status) + PROXY_ADVICE;
+        if (!hasLoggedProxyReset.getAndSet(true)) {
+          System.getLogger(CedartxClient.class.getName()).log(Level.WARNING, endpoint + ": " + cause);
+        }
+        scheduleFailure(cause);
+        return;
+      }
       if (!isAccessDenied(status)) {
         scheduleFailure(formatStatus(status));
         return;

@@ -149,7 +149,7 @@ public final class Node implements Closeable {
   private void startComponents() throws IOException, InterruptedException {
     Path securityDirectory = config.securityDirectory();
     NodeSecurity security =
-        securityDirectory == null ? null : resources.register(new NodeSecurity(securityDirectory));
+        securityDirectory == null ? null : resources.register(new NodeSecurity(securityDirectory, config.listAdvertisedHosts()));
     PeerSecurity peerSecurity = security == null ? PeerSecurity.NONE : security;
     DataDirectory directory = resources.register(new DataDirectory(config.dataDirectory()));
     Optional<Path> supersededMark = directory.findSupersededMark();
@@ -163,6 +163,10 @@ public final class Node implements Closeable {
 
     var peerServer = new PeerServer(loader.createDescription(), peerSecurity);
     resources.register(peerServer::close);
+    if (security != null) {
+      admin.setSecurityErrors(security::listErrors);
+      peerServer.startHandshakeProbes();
+    }
     var monitor =
         new NodeMonitor(
             metrics, budget, admin::collectStatus, config.dataDirectory(), peerServer, security);

@@ -44,11 +44,16 @@ record DirectoryTarget(Path directory) implements Target {
             return FileVisitResult.CONTINUE;
           }
 
+          @Override
+          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+            return isRecoveryDirectory(path) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+          }
+
           // A running backup renames and deletes files meanwhile.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException failure)
               throws IOException {
-            return failure instanceof NoSuchFileException
+            return failure instanceof NoSuchFileException || isRecoveryDirectory(file)
                 ? FileVisitResult.CONTINUE
                 : super.visitFileFailed(file, failure);
           }
@@ -63,7 +68,7 @@ record DirectoryTarget(Path directory) implements Target {
       return true;
     }
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.findAny().isEmpty();
+      return entries.allMatch(this::isRecoveryDirectory);
     }
   }
 
@@ -116,6 +121,11 @@ record DirectoryTarget(Path directory) implements Target {
   @Override
   public String toString() {
     return directory.toString();
+  }
+
+  /** The root of a new ext4 volume has this directory, which only root can read. */
+  private boolean isRecoveryDirectory(Path path) {
+    return path.equals(directory.resolve("lost+found"));
   }
 
   private static void createDirectory(Path path) throws IOException {

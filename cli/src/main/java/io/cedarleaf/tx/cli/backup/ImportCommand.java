@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.cli.backup;
 
+import java.util.zip.GZIPInputStream;
+import java.util.Arrays;
+import java.io.PushbackInputStream;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.OutputOptions;
@@ -21,10 +24,12 @@ import picocli.CommandLine.Parameters;
     description =
         "Write the records of a JSON Lines file. It is safe to run again: records that are already there are left as they are.")
 public final class ImportCommand implements Callable<Integer> {
+  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private OutputOptions output;
 
-  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  @Parameters(paramLabel = "FILE", description = "The file, which may be compressed with gzip, or - for standard input.")
   private Path file;
 
   @Option(
@@ -52,7 +57,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     var counts = new ImportBatch.Counts();
     try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
-        var records = new JsonRecords(input);
+        var records = new JsonRecords(decompressInput(input));
         var progress = new Progress(output.getErr(), "import", 0)) {
       if (dryRun) {
         for (JsonRecords.Line line = records.readLine(); line != null; line = records.readLine()) {
@@ -82,6 +87,14 @@ public final class ImportCommand implements Callable<Integer> {
                   counts.skipped.sum()));
     }
     return 0;
+  }
+
+  /** Returns the content of input, which may be in the gzip format. */
+  private static InputStream decompressInput(InputStream input) throws IOException {
+    var lookahead = new PushbackInputStream(input, GZIP_MAGIC.length);
+    byte[] prefix = lookahead.readNBytes(GZIP_MAGIC.length);
+    lookahead.unread(prefix);
+    return Arrays.equals(prefix, GZIP_MAGIC) ? new GZIPInputStream(lookahead, 64 << 10) : lookahead;
   }
 
   private void importRecords(JsonRecords records, ImportBatch.Counts counts, Progress progress)

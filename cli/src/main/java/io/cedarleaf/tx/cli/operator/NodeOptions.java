@@ -173,7 +173,8 @@ final class NodeOptions {
     try {
       table = new TomlMapper().readTree(Files.readString(file));
     } catch (JacksonException e) {
-      throw new CommandException("%s is not TOML: %s".formatted(file, e.getOriginalMessage()), e);
+      String position = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+      throw new CommandException("%s is not TOML%s: %s".formatted(file, position, e.getOriginalMessage()), e);
     }
     for (Map.Entry<String, JsonNode> property : table.properties()) {
       String key = property.getKey();

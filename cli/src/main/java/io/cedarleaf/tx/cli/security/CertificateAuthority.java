@@ -1,5 +1,9 @@
 package io.cedarleaf.tx.cli.security;
 
+import org.jspecify.annotations.Nullable;
+import org.bouncycastle.asn1.ASN1OctetString;
+import java.net.InetAddress;
+import java.util.ArrayList;
 import com.google.common.net.InetAddresses;
 import io.cedarleaf.tx.cli.common.CommandException;
 import java.io.IOException;
@@ -75,6 +79,31 @@ final class CertificateAuthority {
       }
     }
     throw new CommandException("the authority's key file must hold a key, then its certificate");
+  }
+
+  /** Returns the hosts in a result of issueCertificate. */
+  static List<String> parseHosts(String pem) throws IOException {
+    try (var parser = new PEMParser(new StringReader(pem))) {
+      for (Object object = parser.readObject(); object != null; object = parser.readObject()) {
+        if (object instanceof X509CertificateHolder certificate) {
+          return listHosts(GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName));
+        }
+      }
+    }
+    throw new CommandException("the current node.pem has no certificate; pass NAME=HOST[,HOST...]");
+  }
+
+  private static List<String> listHosts(@Nullable GeneralNames names) throws IOException {
+    List<String> hosts = new ArrayList<>();
+    for (GeneralName name : names == null ? new GeneralName[0] : names.getNames()) {
+      if (name.getTagNo() == GeneralName.iPAddress) {
+        byte[] address = ASN1OctetString.getInstance(name.getName()).getOctets();
+        hosts.add(InetAddresses.toAddrString(InetAddress.getByAddress(address)));
+      } else if (name.getTagNo() == GeneralName.dNSName) {
+        hosts.add(name.getName().toString());
+      }
+    }
+    return hosts;
   }
 
   String formatCertificate() throws IOException {

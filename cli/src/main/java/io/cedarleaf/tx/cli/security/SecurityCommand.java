@@ -61,15 +61,21 @@ public final class SecurityCommand {
         arity = "1..*",
         description =
             "One for each node: the hosts in its client and peer addresses. NAME defaults to the"
-                + " first host.")
+                + " first host. Without NAME=, a renewal keeps the hosts of the current certificate.")
     private List<String> arguments;
 
     @Option(names = "--days", paramLabel = "COUNT", description = "Validity of the certificates.")
     private int validityDays = SecurityStore.DEFAULT_VALIDITY_DAYS;
 
-    List<NodeHosts> parseNodes() {
+    List<NodeHosts> parseNodes(SecurityStore store) throws IOException {
       NodeConfig.validateCount("--days", validityDays, MAX_VALIDITY_DAYS);
-      return arguments.stream().map(CertificateCommand::parseNode).toList();
+      List<NodeHosts> nodes = new ArrayList<>();
+      for (String argument : arguments) {
+        NodeHosts node = parseNode(argument);
+        // Only NAME=HOSTS removes a host, so that a renewal cannot do it by omission.
+        nodes.add(argument.contains("=") ? node : store.addCurrentHosts(node));
+      }
+      return nodes;
     }
 
     /** Returns the directories of nodes. */
@@ -107,7 +113,7 @@ public final class SecurityCommand {
 
     @Override
     void execute(SecurityStore store) throws IOException {
-      List<NodeHosts> nodes = parseNodes();
+      List<NodeHosts> nodes = parseNodes(store);
       store.initialize();
       var result =
           new Result(
@@ -124,7 +130,7 @@ public final class SecurityCommand {
   static final class AddNode extends CertificateCommand {
     @Override
     void execute(SecurityStore store) throws IOException {
-      List<String> directories = issueCertificates(store, parseNodes());
+      List<String> directories = issueCertificates(store, parseNodes(store));
       output.printResult(Map.of("node_directories", directories), formatNodes(directories));
     }
   }

@@ -42,12 +42,12 @@ public final class SecurityStore {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final int TOKEN_BYTES = 32;
 
-  /** A node's name, and every host name or IP address by which others reach it. */
+  /** A node's name, and every host name, *.DOMAIN or IP address by which others reach it. */
   public record NodeHosts(String name, List<String> hosts) {
     public NodeHosts {
       checkName(name);
       for (String host : hosts) {
-        if (!InetAddresses.isInetAddress(host) && !InternetDomainName.isValid(host)) {
+        if (!InetAddresses.isInetAddress(host) && !InternetDomainName.isValid(host.replaceFirst("^\\*\\.", ""))) {
           throw new CommandException(
               "\"%s\" is not a host name or IP address without a port".formatted(host));
         }
@@ -91,6 +91,20 @@ public final class SecurityStore {
           // Last, so that an interrupted run can be repeated.
           writeFile(directory.resolve(AUTHORITY_KEY_FILE), authority.formatWithKey());
         });
+  }
+
+  /** Returns node with the hosts of its current certificate, if it has one, before its own. */
+  public NodeHosts addCurrentHosts(NodeHosts node) throws IOException {
+    Path file = getNodeDirectory(node.name()).resolve(NODE_FILE);
+    if (!StrictFiles.exists(file)) {
+      return node;
+    }
+    return new NodeHosts(
+        node.name(),
+        Stream.concat(
+                CertificateAuthority.parseHosts(Files.readString(file)).stream(),
+                node.hosts().stream().filter(host -> !host.equals(node.name())))
+            .toList());
   }
 
   /** Writes a node's directory, with a new key and certificate. */

@@ -267,7 +267,7 @@ class SecureClusterTest {
 
   @Test
   void peerPortAcceptsOnlyNodesOfTheSameAuthority() throws Exception {
-    try (var member = new NodeSecurity(store.resolve("nodes/local"))) {
+    try (var member = new NodeSecurity(store.resolve("nodes/local"), List.of("127.0.0.1"))) {
       assertThat(describePeer(member).hasClusterMap()).isTrue();
     }
     assertThatThrownBy(() -> describePeer(PeerSecurity.NONE)).hasCauseInstanceOf(IOException.class);
@@ -278,7 +278,7 @@ class SecureClusterTest {
         foreignNode.resolve("ca.crt"),
         Files.readString(foreignStore.resolve("ca.crt"))
             + Files.readString(store.resolve("ca.crt")));
-    try (var security = new NodeSecurity(foreignNode)) {
+    try (var security = new NodeSecurity(foreignNode, List.of("127.0.0.1"))) {
       assertThatThrownBy(() -> describePeer(security)).hasMessageContaining("ALERT");
     }
     try (SSLSocket withoutCertificate = connectSocket(getPeerAddress())) {

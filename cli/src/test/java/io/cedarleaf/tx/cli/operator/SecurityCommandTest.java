@@ -1,5 +1,10 @@
 package io.cedarleaf.tx.cli.operator;
 
+import io.cedarleaf.tx.server.config.ConfigurationException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.time.Instant;
+import java.util.List;
 import static io.cedarleaf.tx.cli.operator.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -74,7 +79,7 @@ class SecurityCommandTest {
     Path node = directory.resolve("nodes/a");
     Files.setPosixFilePermissions(
         node.resolve("node.pem"), PosixFilePermissions.fromString("rw-r--r--"));
-    assertThatThrownBy(() -> new NodeSecurity(node)).hasMessageContaining("chmod");
+    assertThatThrownBy(() -> new NodeSecurity(node, List.of("127.0.0.1"))).hasMessageContaining("chmod");
   }
 
   @Test
@@ -91,7 +96,7 @@ class SecurityCommandTest {
     Path file = directory.resolve("nodes/a/node.pem");
     Files.writeString(file, Files.readString(file).replaceAll(keyPattern, otherKey.group()));
 
-    assertThatThrownBy(() -> new NodeSecurity(directory.resolve("nodes/a")))
+    assertThatThrownBy(() -> new NodeSecurity(directory.resolve("nodes/a"), List.of("127.0.0.1")))
         .hasMessageContaining("does not belong to its certificate");
   }
 
@@ -99,9 +104,68 @@ class SecurityCommandTest {
   void nodeRefusesAMalformedTokensFileWithoutQuotingIt() throws IOException {
     Path node = directory.resolve("nodes/a");
     Files.writeString(node.resolve("tokens"), "cedartx-tokens 1\napp read cedartx_secret\n");
-    assertThatThrownBy(() -> new NodeSecurity(node))
+    assertThatThrownBy(() -> new NodeSecurity(node, List.of("127.0.0.1")))
         .hasMessageContaining("line 2")
         .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void renewalKeepsTheHostsUnlessTheyAreReplaced() {
+    List<String> hosts = List.of("10.0.0.1", "::2", "db.test", "pod-7.service.test");
+    runSecurity("add-node b=10.0.0.1,::2,*.service.test");
+    runSecurity("add-node b,db.test");
+    runSecurity("add-node b");
+    Path node = directory.resolve("nodes/b");
+    assertThatCode(() -> new NodeSecurity(node, hosts).close()).doesNotThrowAnyException();
+
+    runSecurity("add-node b=db.test");
+    assertThatThrownBy(() -> new NodeSecurity(node, hosts)).hasMessageContaining("10.0.0.1");
+  }
+
+  @Test
+  @DetectsMutation(name = "port-handshake-check", rule = "A node adopts no certificate with which a handshake fails.")
+  void nodeKeepsItsCertificateIfTheNewOneLacksItsHost() throws InterruptedException {
+    try (var security = new NodeSecurity(directory.resolve("nodes/a"), List.of("127.0.0.1"))) {
+      Instant expiry = security.getCertificateExpiry();
+      runSecurity("add-node a=db.test --days=1");
+      while (security.listErrors().isEmpty() && security.getCertificateExpiry().equals(expiry)) {
+        Thread.sleep(20);
+      }
+
+      assertThat(security.getCertificateExpiry()).isEqualTo(expiry);
+      assertThat(security.listErrors()).singleElement().asString().contains("host 127.0.0.1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ec -pkeyopt ec_paramgen_curve:P-384 | serverAuth,clientAuth | true
+          rsa:2048 | serverAuth,clientAuth | true
+          ec -pkeyopt ec_paramgen_curve:P-521 | serverAuth,clientAuth | false
+          ed25519 | serverAuth,clientAuth | false
+          rsa:2048 | serverAuth | false
+          rsa:2048 | clientAuth | false
+          """)
+  void nodeAcceptsOnlyKeysAndUsagesThatItsCallersAccept(String keyType, String usages, boolean isAccepted) throws Exception {
+    String command =
+        ("openssl req -x509 -CA ca.crt -CAkey ca.key -nodes -subj /CN=a -keyout key -out certificate -newkey %s"
+                + " -addext extendedKeyUsage=%s -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE")
+            .formatted(keyType, usages);
+    var openssl = new ProcessBuilder(command.split(" ")).directory(directory.toFile());
+    assertThat(openssl.start().waitFor()).as("exit code of openssl").isZero();
+    Path node = directory.resolve("nodes/a");
+    Files.writeString(node.resolve("node.pem"), Files.readString(directory.resolve("key")) + Files.readString(directory.resolve("certificate")));
+
+    Throwable failure = catchThrowable(() -> new NodeSecurity(node, List.of("127.0.0.1")).close());
+
+    if (isAccepted) {
+      assertThat(failure).isNull();
+    } else {
+      assertThat(failure).isInstanceOf(ConfigurationException.class);
+    }
   }
 
   private Reply runSecurity(String arguments) {

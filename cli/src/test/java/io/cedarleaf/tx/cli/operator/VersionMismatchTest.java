@@ -20,6 +20,11 @@ class VersionMismatchTest {
   }
 
   @Test
+  void givesNoAdviceAboutTheNetwork() {
+    assertThat(findProblems(0, 4, 0)).singleElement().asString().doesNotContain("firewall");
+  }
+
+  @Test
   void ignoresANodeThatIsStarting() {
     assertThat(findProblems(4, 4, STARTING)).singleElement().asString().contains("is starting");
   }
@@ -33,6 +38,9 @@ class VersionMismatchTest {
       var node = NodeStatus.newBuilder().setNodeId(nodeId);
       if (wireVersions[nodeId] != STARTING) {
         node.setWireVersion(wireVersions[nodeId]);
+        if (wireVersions[nodeId] != wireVersions[0] ) {
+          node.setMetadataLeaderSilent(true).addCutLinkNodeIds(0);
+        }
         node.addReplicasBuilder().setServing(nodeId == 0);
         node.addReplicasBuilder().setServing(nodeId == 0).setGroup(1);
       }

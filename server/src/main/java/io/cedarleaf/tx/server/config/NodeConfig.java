@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.config;
 
+import java.util.stream.Stream;
 import com.google.common.net.HostAndPort;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -134,6 +135,10 @@ public record NodeConfig(
   /** Returns one loop for every two cores, because disk and client threads need the others. */
   public static int computeDefaultLoopCount(int coreCount) {
     return Math.clamp(coreCount / 2, 1, MAX_DEFAULT_LOOP_COUNT);
+  }
+
+  public List<String> listAdvertisedHosts() {
+    return Stream.of(client, peer).map(endpoint -> HostAndPort.fromString(endpoint.advertisedAddress()).getHost()).distinct().toList();
   }
 
   /** Returns the ID of a founding node, or -1 for a node that gets its ID by joining. */

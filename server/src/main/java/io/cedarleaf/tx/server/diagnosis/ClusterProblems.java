@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.diagnosis;
 
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeState;
 import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
@@ -32,9 +33,11 @@ public final class ClusterProblems {
       List<NodeSummary> nodes, List<GroupSummary> groups, NodeReplies replies) {
     Map<Integer, NodeStatus> statuses = replies.statuses();
     List<String> problems = new ArrayList<>();
+    Optional<String> versionMismatch = findVersionMismatch(statuses);
     for (NodeSummary node : nodes) {
       String subject = "Node %d (%s) ".formatted(node.nodeId(), node.address());
-      switch (node.state()) {
+      boolean isExplained = versionMismatch.isPresent() && (node.state() == NodeState.RECOVERING || node.state() == NodeState.PARTITIONED);
+      switch (isExplained ? NodeState.UP : node.state()) {
         case DOWN ->
             problems.add(
                 subject
@@ -91,8 +94,12 @@ public final class ClusterProblems {
           "%d more nodes are down, partitioned, starting, recovering, slow or full; 'cedartx status --nodes' lists them."
               .formatted(omittedCount));
     }
-    findVersionMismatch(statuses).ifPresent(problems::addFirst);
     problems.addAll(listLostValues(statuses));
+    if (versionMismatch.isPresent()) {
+      // The refused connections look like cut links and lost majorities, whose remedies are wrong.
+      problems.addFirst(versionMismatch.get());
+      return problems;
+    }
     findQuarantine(statuses).ifPresent(problems::add);
     findDeferredMoves(statuses).ifPresent(problems::add);
     List<String> cutLinks = listCutLinks(statuses);

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param serving every shard and the timestamp oracle has a serving leader, and no restore is
  *     unfinished
  * @param cutLinks the pairs of answering nodes that reach each other only through a relay
+ * @param restartObstacles by node ID, why that node would not start or not rejoin after a stop
  * @param problems what is wrong and what to do; empty if the cluster is healthy
  */
 public record ClusterStatus(
@@ -41,8 +42,7 @@ public record ClusterStatus(
     List<NodeSummary> nodes,
     List<GroupSummary> shards,
     GroupSummary metadata,
-    List<List<Integer>> cutLinks,
-    List<String> problems) {
+    List<List<Integer>> cutLinks, Map<Integer, String> restartObstacles, List<String> problems) {
   /** A replica that trails its leader by more entries could not replace another at once. */
   private static final int MAX_HEALTHY_LAG = 5_000;
 
@@ -193,10 +193,8 @@ public record ClusterStatus(
         groups.subList(0, map.getShardsCount()),
         groups.get(metadataGroup),
         listCutLinks(statuses.keySet().stream().sorted().toList(), Map.of(), statuses),
-        Stream.concat(
-                BlockedDisks.findProblems(groups, statuses).stream(),
-                ClusterProblems.findProblems(nodes, groups, replies).stream())
-            .toList());
+        LatentFaults.mapRestartObstacles(statuses),
+Stream.of(BlockedDisks.findProblems(groups, statuses), ClusterProblems.findProblems(nodes, groups, replies), LatentFaults.findProblems(statuses)).flatMap(List::stream).toList());
   }
 
   private static boolean isLostOrDamaged(ReplicaStatus replica) {

@@ -45,7 +45,12 @@ final class StopSafety {
                         ("no leader of the metadata group answers, so the cluster map may be"
                                 + " outdated, and the groups that need node %d are unknown")
                             .formatted(nodeId))
-                    : Optional.empty());
+                    : Optional.empty())
+        .or(() -> findRestartObstacle(status, nodeId));
+  }
+
+  private static Optional<String> findRestartObstacle(ClusterStatus status, int nodeId) {
+    return Optional.ofNullable(status.restartObstacles().get(nodeId)).map(obstacle -> "node %d would not return after a stop: %s".formatted(nodeId, obstacle));
   }
 
   private static Optional<String> findGroups(

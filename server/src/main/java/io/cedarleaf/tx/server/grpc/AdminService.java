@@ -69,6 +69,7 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   private volatile long readyTimeMillis;
   private volatile boolean stopping;
   private volatile Supplier<String> foundingAdvice = () -> "";
+  private volatile Supplier<List<String>> securityErrors = List::of;
 
   public AdminService(int nodeId) {
     this.nodeId = nodeId;
@@ -76,6 +77,10 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
 
   public void setFoundingAdvice(Supplier<String> foundingAdvice) {
     this.foundingAdvice = foundingAdvice;
+  }
+
+  public void setSecurityErrors(Supplier<List<String>> securityErrors) {
+    this.securityErrors = securityErrors;
   }
 
   public void attachLoops(LoopGroup startedLoops, PeerServer startedPeerServer) {
@@ -288,6 +293,8 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
           status.setFoundingAdvice(foundingAdvice.get()).build());
     }
     requireNonNull(peerServer).fillStatus(status);
+    status.addAllSecurityErrors(securityErrors.get());
+    current.getThreads().stream().map(LoopThread::getDiskProbeError).filter(error -> !error.isEmpty()).findFirst().ifPresent(status::setDiskProbeError);
     Optional.ofNullable(findSlowness()).ifPresent(status::setSlowness);
     status
         .setNodeId(current.getNodeId())

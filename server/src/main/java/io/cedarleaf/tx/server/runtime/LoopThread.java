@@ -65,7 +65,6 @@ public final class LoopThread
     implements LoopEnvironment, StorageEnvironment, PeerServer.FrameReceiver {
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
   private static final int MAX_QUEUED_SIBLING_BYTES = 128 << 20;
-  private static final Logger logger = LoggerFactory.getLogger(LoopThread.class);
 
   private final LoopIdentity identity;
   private final LoopOptions options;
@@ -83,6 +82,7 @@ public final class LoopThread
   private final ExecutorService diskThreads;
   private final ExecutorService logThread;
   private final CpuMeter cpuMeter = new CpuMeter();
+  private final DiskProbe diskProbe = new DiskProbe();
   private volatile double systemCoreUtilization;
   private final RandomGenerator random = new SplittableRandom();
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
@@ -196,6 +196,11 @@ public final class LoopThread
   /** Thread-safe. Requires a successful start. */
   public LogEnd getDurableLogEnd() {
     return requireNonNull(loop).getDurableLogEnd();
+  }
+
+  /** Thread-safe. */
+  public String getDiskProbeError() {
+    return diskProbe.getError();
   }
 
   public long getSentByteCount() {
@@ -373,18 +378,11 @@ public final class LoopThread
     Path directory = requireNonNull(loopDirectory);
     executeInBackground(
         () -> {
-          try (FileChannel channel = FileChannel.open(directory)) {
-            // The sync of an unchanged inode need not reach the device.
-            Files.setLastModifiedTime(directory, FileTime.from(Instant.now()));
-            try {
-              channel.force(true);
-            } catch (IOException e) {
-              // mutation halt-idle-probe-sync: replace statement with `throw e;`
-              reportFatalError("cannot sync " + directory, e);
-            }
+          try {
+            diskProbe.probeDirectory(directory);
           } catch (IOException e) {
-            // No sync has failed. The process may lack descriptors, or the disk may be full.
-            logger.debug("The disk probe of {} failed", directory, e);
+            // mutation halt-idle-probe-sync: delete statement
+            reportFatalError("cannot sync " + directory, e);
           }
           execute(callback);
         });

@@ -53,6 +53,8 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
   private final Path directory;
+  private final List<String> hosts;
+  private final List<Reload> reloads = List.of(new Reload(this::loadTokens), new Reload(this::loadIdentity));
   private final Authenticator authenticator = new Authenticator();
   private final ChannelGroup peerChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final ScheduledExecutorService reloader =
@@ -67,9 +69,14 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
     void load() throws IOException, GeneralSecurityException;
   }
 
-  /** Throws a ConfigurationException if a file is missing or invalid. */
-  public NodeSecurity(Path directory) {
+  /**
+   * Throws a ConfigurationException if a file is missing or invalid.
+   *
+   * @param hosts those of the node's advertised addresses
+   */
+  public NodeSecurity(Path directory, List<String> hosts) {
     this.directory = directory;
+    this.hosts = hosts;
     try {
       loadTokens();
       loadIdentity();
@@ -82,8 +89,9 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
           String.valueOf(OpenSsl.unavailabilityCause()));
     }
     // Separately, so that a broken certificate cannot delay a revocation.
-    scheduleReload(this::loadTokens);
-    scheduleReload(this::loadIdentity);
+    for (Reload reload : reloads) {
+      var _ = reloader.scheduleWithFixedDelay(reload, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, SECONDS);
+    }
     var _ = reloader.scheduleWithFixedDelay(this::checkExpiry, 0, 1, DAYS);
   }
 
@@ -97,6 +105,11 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
                 .tlsCustomizer(context -> context.protocols(TlsIdentity.PROTOCOL))
                 .build())
         .decorator(authenticator);
+  }
+
+  /** Returns why the node could not start with the files that are in its directory now. */
+  public List<String> listErrors() {
+    return reloads.stream().map(reload -> reload.failure).filter(failure -> !failure.isEmpty()).distinct().toList();
   }
 
   public Instant getCertificateExpiry() {
@@ -146,10 +159,15 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
   private void loadIdentity() throws IOException, GeneralSecurityException {
     String newAuthorityPem = readFile(AUTHORITY_FILE);
     String newNodePem = readFile(NODE_FILE);
-    if (identity != null && newAuthorityPem.equals(authorityPem) && newNodePem.equals(nodePem)) {
+    if (identity != null && newAuthorityPem.equals(authorityPem) && newNodePem.equals(nodePem) && Instant.now().isBefore(identity.getExpiry())) {
       return;
     }
-    identity = TlsIdentity.create(newAuthorityPem, newNodePem);
+    TlsIdentity newIdentity = TlsIdentity.create(newAuthorityPem, newNodePem);
+    for (String host : hosts) {
+      // mutation port-handshake-check: delete statement
+      newIdentity.checkHost(host);
+    }
+    identity = newIdentity;
     if (!newAuthorityPem.equals(authorityPem)) {
       // A peer whose authority is no longer trusted must not keep its connections.
       var _ = peerChannels.close();
@@ -159,27 +177,26 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
     logger.info("Loaded the certificate {}, valid until {}", identity, getIdentity().getExpiry());
   }
 
-  private void scheduleReload(Loader loader) {
-    var reload =
-        new Runnable() {
-          private String lastFailure = "";
+  private final class Reload implements Runnable {
+    private final Loader loader;
+    private volatile String failure = "";
 
-          @Override
-          public void run() {
-            try {
-              loader.load();
-              lastFailure = "";
-            } catch (IOException | GeneralSecurityException | RuntimeException e) {
-              if (!describeFailure(e).equals(lastFailure)) {
-                lastFailure = describeFailure(e);
-                logger.error("Keeping the previous content: {}", lastFailure);
-              }
-            }
-          }
-        };
-    var _ =
-        reloader.scheduleWithFixedDelay(
-            reload, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, SECONDS);
+    Reload(Loader loader) {
+      this.loader = loader;
+    }
+
+    @Override
+    public void run() {
+      try {
+        loader.load();
+        failure = "";
+      } catch (IOException | GeneralSecurityException | RuntimeException e) {
+        if (!describeFailure(e).equals(failure)) {
+          failure = describeFailure(e);
+          logger.error("Keeping the previous content: {}", failure);
+        }
+      }
+    }
   }
 
   private void checkExpiry() {
@@ -192,9 +209,11 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
   private String readFile(String name) throws IOException {
     Path file = directory.resolve(name);
     var permissions = Files.getPosixFilePermissions(file);
+    boolean isExposed = permissions.contains(PosixFilePermission.OTHERS_WRITE)
+            || (name.equals(NODE_FILE) && permissions.contains(PosixFilePermission.OTHERS_READ));
+    // A container gets its secrets on a private, read-only mount, by default with the mode 0644.
     checkArgument(
-        !permissions.contains(PosixFilePermission.OTHERS_WRITE)
-            && !(name.equals(NODE_FILE) && permissions.contains(PosixFilePermission.OTHERS_READ)),
+        !isExposed || Files.getFileStore(file).isReadOnly(),
         "%s is accessible to every user; run chmod o-rw on it",
         name);
     try (InputStream input = Files.newInputStream(file)) {

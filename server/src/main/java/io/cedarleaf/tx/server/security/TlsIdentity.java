@@ -92,6 +92,11 @@ record TlsIdentity(TlsKeyPair keyPair, SslContext acceptingContext, SslContext c
         NodeSecurity.NODE_FILE);
   }
 
+  /** Throws unless other nodes and clients can connect to this one under the name host. */
+  void checkHost(String host) throws GeneralSecurityException {
+    HandshakeCheck.checkHandshake(connectingContext, acceptingContext, host);
+  }
+
   Instant getExpiry() {
     return keyPair.certificateChain().getFirst().getNotAfter().toInstant();
   }

@@ -65,6 +65,7 @@ final class AdminCallSender extends MessageChannel {
       result.complete(reply.getDescription().getAdminResult());
     } else if (!accepted) {
       accepted = true;
+      AddressOrder.recordAnswer(getChannel().remoteAddress());
       writeMessage(callMessage);
     }
   }

@@ -102,8 +102,7 @@ public final class PeerLink {
         return false;
       }
       connection = new Connection();
-      Sockets.connect(
-          eventLoop, address, security, timeouts.get(), connection, connection::onClosed);
+      new Connector(eventLoop, security, timeouts.get(), connection, connection::onClosed).connect(address);
     }
     return connection.sendFrame(frame);
   }
@@ -160,6 +159,7 @@ public final class PeerLink {
       if (!refusal.isEmpty()) {
         throw new IOException(refusal);
       }
+      AddressOrder.recordAnswer(getChannel().remoteAddress());
       startFrames(receiver);
       connected = true;
       int idleMillis = timeouts.get().idleMillis();
@@ -186,7 +186,7 @@ public final class PeerLink {
       int delayMillis = connected ? 0 : timeouts.get().reconnectMillis();
       nextConnectNanos = System.nanoTime() + MILLISECONDS.toNanos(delayMillis);
       detachFromLink();
-      if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+      if (Connector.isRefusal(cause)) {
         receiver.reportNodeDown(hello.getTargetNodeId());
       }
       if (!failureLogged && !eventLoop.isShuttingDown()) {

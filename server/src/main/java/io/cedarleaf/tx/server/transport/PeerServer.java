@@ -75,6 +75,9 @@ public final class PeerServer implements AutoCloseable {
   /** The addresses of the members that have connected while this node was starting. */
   private final Set<String> callerAddresses = ConcurrentHashMap.newKeySet();
 
+  private final HandshakeProbe handshakeProbe =
+      new HandshakeProbe(address -> requestDescription(address, Hello.newBuilder().setOmitsMap(true)));
+
   private final PeerSecurity security;
   private volatile PeerDescription description;
   private volatile List<? extends FrameReceiver> receivers = List.of();
@@ -142,7 +145,15 @@ public final class PeerServer implements AutoCloseable {
     return description.getNode().getNodeId();
   }
 
+  /** Starts a {@link HandshakeProbe}, whose failures fillStatus reports. */
+  public void startHandshakeProbes() {
+    var _ = acceptor.scheduleWithFixedDelay(
+        () -> handshakeProbe.probeMembers(getPublishedMap(), getNodeId()),
+        HandshakeProbe.INTERVAL_MILLIS, HandshakeProbe.INTERVAL_MILLIS, MILLISECONDS);
+  }
+
   public void fillStatus(NodeStatus.Builder status) {
+    status.putAllHandshakeErrors(handshakeProbe.getFailures());
     status.setInboundConnectionCount(channels.size()).setWireVersion(MessageChannel.WIRE_VERSION);
   }
 
@@ -202,13 +213,7 @@ public final class PeerServer implements AutoCloseable {
   private <T> CompletableFuture<T> connectPeer(
       String address, Function<CompletableFuture<T>, MessageChannel> handlerFactory) {
     var result = new CompletableFuture<T>();
-    Sockets.connect(
-        acceptor.next(),
-        address,
-        security,
-        computeTimeouts(),
-        handlerFactory.apply(result),
-        result::completeExceptionally);
+    new Connector(acceptor.next(), security, computeTimeouts(), handlerFactory.apply(result), result::completeExceptionally).connect(address);
     return result;
   }
 
@@ -314,7 +319,7 @@ public final class PeerServer implements AutoCloseable {
       } else if (hello.getClusterId().isEmpty() && hello.getRequestsReport()) {
         var _ = reportCollector.get().thenAcceptAsync(this::sendReport, acceptor);
       } else if (hello.getClusterId().isEmpty()) {
-        writeMessage(HelloReply.newBuilder().setDescription(description).build());
+        writeMessage(HelloReply.newBuilder().setDescription(hello.getOmitsMap() ? description.toBuilder().clearClusterMap().build() : description).build());
       } else if (hello.getAdminCallBytes() > 0) {
         acceptAdminCall(hello.getAdminCallBytes());
       } else {

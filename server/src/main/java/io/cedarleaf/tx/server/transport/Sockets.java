@@ -59,57 +59,7 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  /** Connects to HOST:PORT with handler as the pipeline, or calls onFailure on eventLoop. */
-  static void connect(
-      EventLoop eventLoop,
-      String address,
-      PeerSecurity security,
-      LinkTimeouts timeouts,
-      ChannelHandler handler,
-      Consumer<Throwable> onFailure) {
-    HostAndPort target;
-    try {
-      target = HostAndPort.fromString(address);
-      checkArgument(target.hasPort(), "the address %s has no port", address);
-    } catch (IllegalArgumentException e) {
-      // A cluster map of release 0.4.0 or earlier may hold any address.
-      // mutation port-malformed-address: replace statement with `throw e;`
-      eventLoop.execute(() -> onFailure.accept(e));
-      // mutation port-malformed-address: delete statement
-      return;
-    }
-    Class<? extends Channel> channelType =
-        Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
-    // Name resolution blocks, so it must not run on the event loop.
-    Thread.startVirtualThread(
-        () -> {
-          var resolved = new InetSocketAddress(target.getHost(), target.getPort());
-          if (eventLoop.isShuttingDown()) {
-            return;
-          }
-          if (resolved.isUnresolved()) {
-            eventLoop.execute(() -> onFailure.accept(new UnknownHostException(target.getHost())));
-            return;
-          }
-          new Bootstrap()
-              .group(eventLoop)
-              .channel(channelType)
-              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeouts.responseMillis())
-              .handler(
-                  new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                      security.secureOutgoing(channel, target);
-                      channel.pipeline().addLast(handler);
-                    }
-                  })
-              .connect(resolved)
-              .addListener(
-                  future -> {
-                    if (!future.isSuccess() && !eventLoop.isShuttingDown()) {
-                      eventLoop.execute(() -> onFailure.accept(future.cause()));
-                    }
-                  });
-        });
+  static Class<? extends Channel> getChannelType() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 }

@@ -8,25 +8,20 @@ import org.rocksdb.Status;
 
 /**
  * Makes a background write or sync that fails with ENOSPC as final as any other. RocksDB would
- * repeat it, and report nothing. Thread-safe.
+ * repeat it, and report nothing. The callbacks with a BackgroundErrorReason are unusable, because
+ * that Java enum lacks the reasons for flushes and manifests. Thread-safe.
  */
 final class CompactionFailureListener extends AbstractEventListener {
   private volatile @Nullable Status failure;
 
   CompactionFailureListener() {
-    super(EnabledEventCallback.ON_BACKGROUND_ERROR, EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
+    super(EnabledEventCallback.ON_ERROR_RECOVERY_COMPLETED);
   }
 
+  /** Until then, RocksDB itself fails each flush. */
   @Override
-  public void onBackgroundError(BackgroundErrorReason reason, Status error) {
-    if (error.getSubCode() == Status.SubCode.NoSpace) {
-      failure = error;
-    }
-  }
-
-  @Override
-  public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
-    return false;
+  public void onErrorRecoveryCompleted(Status error) {
+    failure = error;
   }
 
   void throwIfFailed() throws RocksDBException {

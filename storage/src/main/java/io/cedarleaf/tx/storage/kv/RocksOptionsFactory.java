@@ -15,6 +15,8 @@ import org.rocksdb.SstFileManager;
 /** The settings of a {@link RocksStore}. */
 final class RocksOptionsFactory {
   private static final int AGE_CHECKS_PER_MAX_FILE_AGE = 100;
+  // mutation disk-full-idle-compaction: replace `3` with `600`
+  private static final int MAX_AGE_CHECK_INTERVAL_SECONDS = 3;
 
   /** Above any drain, so that RocksDB never flushes a part of one. */
   private static final long MEMTABLE_BYTES = 16L << 30;
@@ -54,9 +56,9 @@ final class RocksOptionsFactory {
             .setAllowConcurrentMemtableWrite(false)
             // One job is for flushes. All databases of a process share the threads.
             .setMaxBackgroundJobs(1 + RocksResources.BACKGROUND_THREAD_COUNT)
-            // An idle database must also notice that a file has reached maxFileAge.
-            .setMaxCompactionTriggerWakeupSeconds(
-                Math.ceilDiv(resources.maxFileAge.toSeconds(), AGE_CHECKS_PER_MAX_FILE_AGE))
+            // An idle database must also notice that a file has reached maxFileAge, or the age that
+            // CompactionSpace sets. RocksDB fixes this period at the opening.
+            .setMaxCompactionTriggerWakeupSeconds(Math.min(MAX_AGE_CHECK_INTERVAL_SECONDS, Math.ceilDiv(resources.maxFileAge.toSeconds(), AGE_CHECKS_PER_MAX_FILE_AGE)))
             .setRateLimiter(resources.rateLimiter)
             // Each step reaches the device before the next, so a file's final sync has little to
             // do.

@@ -46,8 +46,7 @@ final class UnreadableSectorScenarios {
     TABLE_READ_ONCE_IN_OPEN,
     TABLE_READ_BURST,
     TABLE_READ_BURST_AFTER_RELOCATION,
-    COMPACTION_SYNC_WITHOUT_SPACE,
-    MANIFEST,
+    COMPACTION_SYNC_WITHOUT_SPACE, FLUSH_SYNC_WITHOUT_SPACE, MANIFEST_SYNC_WITHOUT_SPACE, MANIFEST,
     MISSING_MANIFEST,
     BLOB,
     LOG_ENTRY_READ,
@@ -90,7 +89,9 @@ final class UnreadableSectorScenarios {
       case TABLE_READ_ONCE_IN_OPEN -> scenarios.checkTransientRead(/* failsInOpen= */ true);
       case TABLE_READ_BURST -> scenarios.checkReadErrorBursts();
       case TABLE_READ_BURST_AFTER_RELOCATION -> scenarios.checkBurstAfterRelocation();
-      case COMPACTION_SYNC_WITHOUT_SPACE -> scenarios.checkFailedCompactionSync();
+      case COMPACTION_SYNC_WITHOUT_SPACE -> scenarios.checkFailedSync("fail-compaction-sync");
+      case FLUSH_SYNC_WITHOUT_SPACE -> scenarios.checkFailedSync("fail-flush-sync");
+      case MANIFEST_SYNC_WITHOUT_SPACE -> scenarios.checkFailedSync("fail-manifest-sync");
       case MANIFEST -> scenarios.checkOpen("MANIFEST", /* deletes= */ false);
       case MISSING_MANIFEST -> scenarios.checkOpen("MANIFEST", /* deletes= */ true);
       case BLOB -> scenarios.checkBlob();
@@ -224,9 +225,10 @@ final class UnreadableSectorScenarios {
   }
 
   /** RocksDB delays and then stops writes unless it compacts, so the loop outlasts the failure. */
-  private void checkFailedCompactionSync() throws IOException {
-    Path trigger = Files.createFile(directory.resolve("fail-compaction-sync"));
+  private void checkFailedSync(String triggerName) throws IOException {
+    Path trigger = directory.resolve(triggerName);
     try (RepairableStore store = openStore()) {
+      Files.createFile(trigger);
       assertThatThrownBy(
               () -> {
                 for (int flushCount = 0; flushCount < 100; flushCount++) {

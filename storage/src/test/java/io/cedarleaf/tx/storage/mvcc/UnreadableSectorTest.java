@@ -67,6 +67,7 @@ class UnreadableSectorTest {
     try {
       assertThat(process.waitFor(TIMEOUT_SECONDS, SECONDS)).as("process has exited").isTrue();
       assertThat(process.exitValue()).as("%s", Files.readString(log)).isZero();
+      assertThat(log).content().doesNotContain("Illegal value provided");
     } finally {
       process.destroyForcibly();
     }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.gateway;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,6 +33,9 @@ final class Admission {
 
   /** Stands for a resource that no loop measures. */
   private static final int LATE_REQUEST_LOAD = 150;
+
+  /** A shorter wait for the loop is no evidence of overload. */
+  private static final long MIN_OVERLOAD_QUEUE_NANOS = 100_000_000;
 
   private final ProtocolContext context;
   private final ShardRpcClient rpcClient;
@@ -75,8 +79,7 @@ final class Admission {
               .formatted(options.maxRequestCount(), options.maxRequestBytes());
       refuseRequest(request, Messages.createRefusal(RefusalCode.OVERLOADED, message));
     } else if (context.hasPassed(request.deadlineNanos)) {
-      String message = "the request timed out before an event loop of the node had time for it";
-      refuseRequest(request, Messages.createRefusal(RefusalCode.OVERLOADED, message));
+      refuseRequest(request, createLateRefusal(request));
     } else {
       advanceRequest(request);
     }
@@ -245,6 +248,14 @@ final class Admission {
     if (request.deadlineNanos - earliestDeadlineNanos < 0) {
       earliestDeadlineNanos = request.deadlineNanos;
     }
+  }
+
+  /** In an outage, a client's last resend has a timeout that even an idle loop can miss. */
+  private Response createLateRefusal(ClientRequest request) {
+    long queuedNanos = request.sink.getQueuedNanos();
+    return queuedNanos < MIN_OVERLOAD_QUEUE_NANOS || rpcClient.isUnresponsive(request.shards[0])
+        ? Messages.createRefusal(RefusalCode.UNAVAILABLE, "the request timed out %d ms after it reached the node, before it could start".formatted(NANOSECONDS.toMillis(queuedNanos)))
+        : Messages.createRefusal(RefusalCode.OVERLOADED, "the request timed out before an event loop of the node had time for it");
   }
 
   private Response createRefusal(CreditQueue queue) {

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.cli;
 
-import java.security.Security;
 import com.google.common.base.Throwables;
 import io.cedarleaf.tx.cli.backup.BackupCommand;
 import io.cedarleaf.tx.cli.backup.ExportCommand;
@@ -24,6 +23,7 @@ import io.cedarleaf.tx.cli.security.SecurityCommand;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;

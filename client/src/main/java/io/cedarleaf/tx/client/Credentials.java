@@ -1,7 +1,5 @@
 package io.cedarleaf.tx.client;
 
-import java.util.Map;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
@@ -16,6 +14,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +37,15 @@ public final class Credentials {
    * default waits 30 s for an address that drops packets, and for ever for a silent one.
    */
   private static final Map<String, ?> SERVICE_CONFIG =
-      Map.of("loadBalancingConfig", List.of(
-          Map.of("random_subsetting_experimental", Map.of("subsetSize", 5.0, "childPolicy", List.of(Map.of("round_robin", Map.of())))),
-          // For a gRPC release that lacks the first policy.
-          Map.of("round_robin", Map.of())));
+      Map.of(
+          "loadBalancingConfig",
+          List.of(
+              Map.of(
+                  "random_subsetting_experimental",
+                  Map.of(
+                      "subsetSize", 5.0, "childPolicy", List.of(Map.of("round_robin", Map.of())))),
+              // For a gRPC release that lacks the first policy.
+              Map.of("round_robin", Map.of())));
 
   private record Sources(Supplier<String> authority, Supplier<String> token) {}
 
@@ -77,7 +82,8 @@ public final class Credentials {
 
   /** Returns a builder of gRPC channels to HOST:PORT that use these credentials. */
   public NettyChannelBuilder createChannelBuilder(String endpoint) {
-    return createSecuredBuilder(HostAndPort.fromString(endpoint)).defaultServiceConfig(SERVICE_CONFIG);
+    return createSecuredBuilder(HostAndPort.fromString(endpoint))
+        .defaultServiceConfig(SERVICE_CONFIG);
   }
 
   private NettyChannelBuilder createSecuredBuilder(HostAndPort address) {

@@ -1,8 +1,5 @@
 package io.cedarleaf.tx.client;
 
-import java.lang.System.Logger.Level;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Pattern;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnknownFieldSet;
@@ -18,6 +15,7 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.lang.System.Logger.Level;
 import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -26,7 +24,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One ExecuteStream call per node. Network threads hand over whole batches to the scheduler. */
@@ -67,7 +67,8 @@ final class GrpcTransport implements Transport {
   private static final Metadata.Key<String> UPLOAD_PROGRESS =
       Metadata.Key.of(Headers.UPLOAD_PROGRESS, Metadata.ASCII_STRING_MARSHALLER);
 
-  private static final Pattern PROXY_RESET_PATTERN = Pattern.compile("RST_STREAM|HTTP status code (408|413)");
+  private static final Pattern PROXY_RESET_PATTERN =
+      Pattern.compile("RST_STREAM|HTTP status code (408|413)");
   private static final String PROXY_ADVICE =
       ". A proxy may limit the bytes or the duration of a call; nginx needs client_max_body_size 0."
           + " See 'Proxies' in docs/deployment.md";
@@ -258,7 +259,8 @@ final class GrpcTransport implements Transport {
       if (isProxyReset(status)) {
         String cause = formatStatus(status) + PROXY_ADVICE;
         if (!hasLoggedProxyReset.getAndSet(true)) {
-          System.getLogger(CedartxClient.class.getName()).log(Level.WARNING, endpoint + ": " + cause);
+          System.getLogger(CedartxClient.class.getName())
+              .log(Level.WARNING, endpoint + ": " + cause);
         }
         scheduleFailure(cause);
         return;

@@ -149,7 +149,9 @@ public final class Node implements Closeable {
   private void startComponents() throws IOException, InterruptedException {
     Path securityDirectory = config.securityDirectory();
     NodeSecurity security =
-        securityDirectory == null ? null : resources.register(new NodeSecurity(securityDirectory, config.listAdvertisedHosts()));
+        securityDirectory == null
+            ? null
+            : resources.register(new NodeSecurity(securityDirectory, config.listAdvertisedHosts()));
     PeerSecurity peerSecurity = security == null ? PeerSecurity.NONE : security;
     DataDirectory directory = resources.register(new DataDirectory(config.dataDirectory()));
     Optional<Path> supersededMark = directory.findSupersededMark();

@@ -46,7 +46,9 @@ record DirectoryTarget(Path directory) implements Target {
 
           @Override
           public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-            return isRecoveryDirectory(path) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+            return isRecoveryDirectory(path)
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
           }
 
           // A running backup renames and deletes files meanwhile.

@@ -1,18 +1,18 @@
 package io.cedarleaf.tx.cli.backup;
 
-import java.util.zip.GZIPInputStream;
-import java.util.Arrays;
-import java.io.PushbackInputStream;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.server.json.JsonRecords;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +29,9 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private OutputOptions output;
 
-  @Parameters(paramLabel = "FILE", description = "The file, which may be compressed with gzip, or - for standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The file, which may be compressed with gzip, or - for standard input.")
   private Path file;
 
   @Option(

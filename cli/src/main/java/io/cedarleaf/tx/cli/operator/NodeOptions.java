@@ -174,7 +174,8 @@ final class NodeOptions {
       table = new TomlMapper().readTree(Files.readString(file));
     } catch (JacksonException e) {
       String position = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-      throw new CommandException("%s is not TOML%s: %s".formatted(file, position, e.getOriginalMessage()), e);
+      throw new CommandException(
+          "%s is not TOML%s: %s".formatted(file, position, e.getOriginalMessage()), e);
     }
     for (Map.Entry<String, JsonNode> property : table.properties()) {
       String key = property.getKey();

@@ -1,15 +1,12 @@
 package io.cedarleaf.tx.cli.security;
 
-import org.jspecify.annotations.Nullable;
-import org.bouncycastle.asn1.ASN1OctetString;
-import java.net.InetAddress;
-import java.util.ArrayList;
 import com.google.common.net.InetAddresses;
 import io.cedarleaf.tx.cli.common.CommandException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.net.InetAddress;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -19,9 +16,11 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
+import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -41,6 +40,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** The certificate authority of one cluster. All keys are ECDSA P-256. */
 final class CertificateAuthority {
@@ -86,7 +86,9 @@ final class CertificateAuthority {
     try (var parser = new PEMParser(new StringReader(pem))) {
       for (Object object = parser.readObject(); object != null; object = parser.readObject()) {
         if (object instanceof X509CertificateHolder certificate) {
-          return listHosts(GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName));
+          return listHosts(
+              GeneralNames.fromExtensions(
+                  certificate.getExtensions(), Extension.subjectAlternativeName));
         }
       }
     }

@@ -47,7 +47,8 @@ public final class SecurityStore {
     public NodeHosts {
       checkName(name);
       for (String host : hosts) {
-        if (!InetAddresses.isInetAddress(host) && !InternetDomainName.isValid(host.replaceFirst("^\\*\\.", ""))) {
+        if (!InetAddresses.isInetAddress(host)
+            && !InternetDomainName.isValid(host.replaceFirst("^\\*\\.", ""))) {
           throw new CommandException(
               "\"%s\" is not a host name or IP address without a port".formatted(host));
         }

@@ -1,21 +1,21 @@
 package io.cedarleaf.tx.cli.operator;
 
-import io.cedarleaf.tx.server.config.ConfigurationException;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.time.Instant;
-import java.util.List;
 import static io.cedarleaf.tx.cli.operator.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import io.cedarleaf.tx.server.config.ConfigurationException;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,7 +79,8 @@ class SecurityCommandTest {
     Path node = directory.resolve("nodes/a");
     Files.setPosixFilePermissions(
         node.resolve("node.pem"), PosixFilePermissions.fromString("rw-r--r--"));
-    assertThatThrownBy(() -> new NodeSecurity(node, List.of("127.0.0.1"))).hasMessageContaining("chmod");
+    assertThatThrownBy(() -> new NodeSecurity(node, List.of("127.0.0.1")))
+        .hasMessageContaining("chmod");
   }
 
   @Test
@@ -123,7 +124,9 @@ class SecurityCommandTest {
   }
 
   @Test
-  @DetectsMutation(name = "port-handshake-check", rule = "A node adopts no certificate with which a handshake fails.")
+  @DetectsMutation(
+      name = "port-handshake-check",
+      rule = "A node adopts no certificate with which a handshake fails.")
   void nodeKeepsItsCertificateIfTheNewOneLacksItsHost() throws InterruptedException {
     try (var security = new NodeSecurity(directory.resolve("nodes/a"), List.of("127.0.0.1"))) {
       Instant expiry = security.getCertificateExpiry();
@@ -149,7 +152,8 @@ class SecurityCommandTest {
           rsa:2048 | serverAuth | false
           rsa:2048 | clientAuth | false
           """)
-  void nodeAcceptsOnlyKeysAndUsagesThatItsCallersAccept(String keyType, String usages, boolean isAccepted) throws Exception {
+  void nodeAcceptsOnlyKeysAndUsagesThatItsCallersAccept(
+      String keyType, String usages, boolean isAccepted) throws Exception {
     String command =
         ("openssl req -x509 -CA ca.crt -CAkey ca.key -nodes -subj /CN=a -keyout key -out certificate -newkey %s"
                 + " -addext extendedKeyUsage=%s -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE")
@@ -157,7 +161,10 @@ class SecurityCommandTest {
     var openssl = new ProcessBuilder(command.split(" ")).directory(directory.toFile());
     assertThat(openssl.start().waitFor()).as("exit code of openssl").isZero();
     Path node = directory.resolve("nodes/a");
-    Files.writeString(node.resolve("node.pem"), Files.readString(directory.resolve("key")) + Files.readString(directory.resolve("certificate")));
+    Files.writeString(
+        node.resolve("node.pem"),
+        Files.readString(directory.resolve("key"))
+            + Files.readString(directory.resolve("certificate")));
 
     Throwable failure = catchThrowable(() -> new NodeSecurity(node, List.of("127.0.0.1")).close());
 

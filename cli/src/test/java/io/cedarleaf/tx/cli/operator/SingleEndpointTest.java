@@ -56,7 +56,7 @@ class SingleEndpointTest {
     basePort = Ports.findFreeRange(2 * NODE_COUNT);
     balancer = new LoadBalancer();
     String store = "--directory=" + directory.resolve("security");
-    TestCluster.runCommand("security", "init", store, "local=127.0.0.1");
+    TestCluster.runCommand("security", "init", store, "local=127.0.0.1,127.0.0.3");
     TestCluster.runCommand("security", "add-token", store, "reader", "--right=read");
     IntStream.range(0, NODE_COUNT).forEach(nodeId -> nodes.add(new NodeProcess(directory, nodeId)));
     DataDirectory.requestFounding(nodes.getFirst().getDataDirectory());

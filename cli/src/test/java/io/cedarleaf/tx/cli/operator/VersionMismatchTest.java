@@ -38,7 +38,7 @@ class VersionMismatchTest {
       var node = NodeStatus.newBuilder().setNodeId(nodeId);
       if (wireVersions[nodeId] != STARTING) {
         node.setWireVersion(wireVersions[nodeId]);
-        if (wireVersions[nodeId] != wireVersions[0] ) {
+        if (wireVersions[nodeId] != wireVersions[0]) {
           node.setMetadataLeaderSilent(true).addCutLinkNodeIds(0);
         }
         node.addReplicasBuilder().setServing(nodeId == 0);

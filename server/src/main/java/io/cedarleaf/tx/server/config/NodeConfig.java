@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.config;
 
-import java.util.stream.Stream;
 import com.google.common.net.HostAndPort;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,7 +138,10 @@ public record NodeConfig(
   }
 
   public List<String> listAdvertisedHosts() {
-    return Stream.of(client, peer).map(endpoint -> HostAndPort.fromString(endpoint.advertisedAddress()).getHost()).distinct().toList();
+    return Stream.of(client, peer)
+        .map(endpoint -> HostAndPort.fromString(endpoint.advertisedAddress()).getHost())
+        .distinct()
+        .toList();
   }
 
   /** Returns the ID of a founding node, or -1 for a node that gets its ID by joining. */

@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.server.diagnosis;
 
-import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeState;
 import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.server.diagnosis.ClusterStatus.GroupSummary;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeState;
 import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,7 +36,9 @@ public final class ClusterProblems {
     Optional<String> versionMismatch = findVersionMismatch(statuses);
     for (NodeSummary node : nodes) {
       String subject = "Node %d (%s) ".formatted(node.nodeId(), node.address());
-      boolean isExplained = versionMismatch.isPresent() && (node.state() == NodeState.RECOVERING || node.state() == NodeState.PARTITIONED);
+      boolean isExplained =
+          versionMismatch.isPresent()
+              && (node.state() == NodeState.RECOVERING || node.state() == NodeState.PARTITIONED);
       switch (isExplained ? NodeState.UP : node.state()) {
         case DOWN ->
             problems.add(

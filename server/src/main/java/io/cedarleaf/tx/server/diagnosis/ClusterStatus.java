@@ -42,7 +42,9 @@ public record ClusterStatus(
     List<NodeSummary> nodes,
     List<GroupSummary> shards,
     GroupSummary metadata,
-    List<List<Integer>> cutLinks, Map<Integer, String> restartObstacles, List<String> problems) {
+    List<List<Integer>> cutLinks,
+    Map<Integer, String> restartObstacles,
+    List<String> problems) {
   /** A replica that trails its leader by more entries could not replace another at once. */
   private static final int MAX_HEALTHY_LAG = 5_000;
 
@@ -194,7 +196,12 @@ public record ClusterStatus(
         groups.get(metadataGroup),
         listCutLinks(statuses.keySet().stream().sorted().toList(), Map.of(), statuses),
         LatentFaults.mapRestartObstacles(statuses),
-Stream.of(BlockedDisks.findProblems(groups, statuses), ClusterProblems.findProblems(nodes, groups, replies), LatentFaults.findProblems(statuses)).flatMap(List::stream).toList());
+        Stream.of(
+                BlockedDisks.findProblems(groups, statuses),
+                ClusterProblems.findProblems(nodes, groups, replies),
+                LatentFaults.findProblems(statuses))
+            .flatMap(List::stream)
+            .toList());
   }
 
   private static boolean isLostOrDamaged(ReplicaStatus replica) {

@@ -53,8 +53,7 @@ final class LatentFaults {
 
   private static Stream<String> listRestartObstacles(int nodeId, NodeStatus status) {
     return Stream.concat(
-        status.getSecurityErrorsList().stream()
-            .map(error -> "node %d %s".formatted(nodeId, error)),
+        status.getSecurityErrorsList().stream().map(error -> "node %d %s".formatted(nodeId, error)),
         status.getHandshakeErrorsMap().entrySet().stream()
             .map(entry -> describeHandshake(nodeId, entry.getKey(), entry.getValue())));
   }

@@ -50,7 +50,8 @@ final class StopSafety {
   }
 
   private static Optional<String> findRestartObstacle(ClusterStatus status, int nodeId) {
-    return Optional.ofNullable(status.restartObstacles().get(nodeId)).map(obstacle -> "node %d would not return after a stop: %s".formatted(nodeId, obstacle));
+    return Optional.ofNullable(status.restartObstacles().get(nodeId))
+        .map(obstacle -> "node %d would not return after a stop: %s".formatted(nodeId, obstacle));
   }
 
   private static Optional<String> findGroups(

@@ -294,7 +294,11 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
     }
     requireNonNull(peerServer).fillStatus(status);
     status.addAllSecurityErrors(securityErrors.get());
-    current.getThreads().stream().map(LoopThread::getDiskProbeError).filter(error -> !error.isEmpty()).findFirst().ifPresent(status::setDiskProbeError);
+    current.getThreads().stream()
+        .map(LoopThread::getDiskProbeError)
+        .filter(error -> !error.isEmpty())
+        .findFirst()
+        .ifPresent(status::setDiskProbeError);
     Optional.ofNullable(findSlowness()).ifPresent(status::setSlowness);
     status
         .setNodeId(current.getNodeId())

@@ -1,13 +1,13 @@
 package io.cedarleaf.tx.server.security;
 
-import io.netty.util.ReferenceCountUtil;
 import com.google.common.base.Throwables;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;

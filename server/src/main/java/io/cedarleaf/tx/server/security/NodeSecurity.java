@@ -54,7 +54,8 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
 
   private final Path directory;
   private final List<String> hosts;
-  private final List<Reload> reloads = List.of(new Reload(this::loadTokens), new Reload(this::loadIdentity));
+  private final List<Reload> reloads =
+      List.of(new Reload(this::loadTokens), new Reload(this::loadIdentity));
   private final Authenticator authenticator = new Authenticator();
   private final ChannelGroup peerChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final ScheduledExecutorService reloader =
@@ -90,7 +91,9 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
     }
     // Separately, so that a broken certificate cannot delay a revocation.
     for (Reload reload : reloads) {
-      var _ = reloader.scheduleWithFixedDelay(reload, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, SECONDS);
+      var _ =
+          reloader.scheduleWithFixedDelay(
+              reload, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, SECONDS);
     }
     var _ = reloader.scheduleWithFixedDelay(this::checkExpiry, 0, 1, DAYS);
   }
@@ -109,7 +112,11 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
 
   /** Returns why the node could not start with the files that are in its directory now. */
   public List<String> listErrors() {
-    return reloads.stream().map(reload -> reload.failure).filter(failure -> !failure.isEmpty()).distinct().toList();
+    return reloads.stream()
+        .map(reload -> reload.failure)
+        .filter(failure -> !failure.isEmpty())
+        .distinct()
+        .toList();
   }
 
   public Instant getCertificateExpiry() {
@@ -159,7 +166,10 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
   private void loadIdentity() throws IOException, GeneralSecurityException {
     String newAuthorityPem = readFile(AUTHORITY_FILE);
     String newNodePem = readFile(NODE_FILE);
-    if (identity != null && newAuthorityPem.equals(authorityPem) && newNodePem.equals(nodePem) && Instant.now().isBefore(identity.getExpiry())) {
+    if (identity != null
+        && newAuthorityPem.equals(authorityPem)
+        && newNodePem.equals(nodePem)
+        && Instant.now().isBefore(identity.getExpiry())) {
       return;
     }
     TlsIdentity newIdentity = TlsIdentity.create(newAuthorityPem, newNodePem);
@@ -209,7 +219,8 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
   private String readFile(String name) throws IOException {
     Path file = directory.resolve(name);
     var permissions = Files.getPosixFilePermissions(file);
-    boolean isExposed = permissions.contains(PosixFilePermission.OTHERS_WRITE)
+    boolean isExposed =
+        permissions.contains(PosixFilePermission.OTHERS_WRITE)
             || (name.equals(NODE_FILE) && permissions.contains(PosixFilePermission.OTHERS_READ));
     // A container gets its secrets on a private, read-only mount, by default with the mode 0644.
     checkArgument(

@@ -44,7 +44,9 @@ final class DescriptionRequest extends MessageChannel {
       throw new IOException(reply.getRefusal());
     }
     // A name for all members may also resolve to nodes that are joining, this one included.
-    if (reply.getDescription().hasClusterMap() || hello.getOmitsMap() || hello.getRequestsReport()) {
+    if (reply.getDescription().hasClusterMap()
+        || hello.getOmitsMap()
+        || hello.getRequestsReport()) {
       AddressOrder.recordAnswer(getChannel().remoteAddress());
     }
     result.complete(reply.getDescription());

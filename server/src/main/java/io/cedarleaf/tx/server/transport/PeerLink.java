@@ -8,10 +8,8 @@ import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +100,8 @@ public final class PeerLink {
         return false;
       }
       connection = new Connection();
-      new Connector(eventLoop, security, timeouts.get(), connection, connection::onClosed).connect(address);
+      new Connector(eventLoop, security, timeouts.get(), connection, connection::onClosed)
+          .connect(address);
     }
     return connection.sendFrame(frame);
   }

@@ -76,7 +76,8 @@ public final class PeerServer implements AutoCloseable {
   private final Set<String> callerAddresses = ConcurrentHashMap.newKeySet();
 
   private final HandshakeProbe handshakeProbe =
-      new HandshakeProbe(address -> requestDescription(address, Hello.newBuilder().setOmitsMap(true)));
+      new HandshakeProbe(
+          address -> requestDescription(address, Hello.newBuilder().setOmitsMap(true)));
 
   private final PeerSecurity security;
   private volatile PeerDescription description;
@@ -147,9 +148,12 @@ public final class PeerServer implements AutoCloseable {
 
   /** Starts a {@link HandshakeProbe}, whose failures fillStatus reports. */
   public void startHandshakeProbes() {
-    var _ = acceptor.scheduleWithFixedDelay(
-        () -> handshakeProbe.probeMembers(getPublishedMap(), getNodeId()),
-        HandshakeProbe.INTERVAL_MILLIS, HandshakeProbe.INTERVAL_MILLIS, MILLISECONDS);
+    var _ =
+        acceptor.scheduleWithFixedDelay(
+            () -> handshakeProbe.probeMembers(getPublishedMap(), getNodeId()),
+            HandshakeProbe.INTERVAL_MILLIS,
+            HandshakeProbe.INTERVAL_MILLIS,
+            MILLISECONDS);
   }
 
   public void fillStatus(NodeStatus.Builder status) {
@@ -213,7 +217,13 @@ public final class PeerServer implements AutoCloseable {
   private <T> CompletableFuture<T> connectPeer(
       String address, Function<CompletableFuture<T>, MessageChannel> handlerFactory) {
     var result = new CompletableFuture<T>();
-    new Connector(acceptor.next(), security, computeTimeouts(), handlerFactory.apply(result), result::completeExceptionally).connect(address);
+    new Connector(
+            acceptor.next(),
+            security,
+            computeTimeouts(),
+            handlerFactory.apply(result),
+            result::completeExceptionally)
+        .connect(address);
     return result;
   }
 
@@ -319,7 +329,13 @@ public final class PeerServer implements AutoCloseable {
       } else if (hello.getClusterId().isEmpty() && hello.getRequestsReport()) {
         var _ = reportCollector.get().thenAcceptAsync(this::sendReport, acceptor);
       } else if (hello.getClusterId().isEmpty()) {
-        writeMessage(HelloReply.newBuilder().setDescription(hello.getOmitsMap() ? description.toBuilder().clearClusterMap().build() : description).build());
+        writeMessage(
+            HelloReply.newBuilder()
+                .setDescription(
+                    hello.getOmitsMap()
+                        ? description.toBuilder().clearClusterMap().build()
+                        : description)
+                .build());
       } else if (hello.getAdminCallBytes() > 0) {
         acceptAdminCall(hello.getAdminCallBytes());
       } else {

@@ -2,7 +2,6 @@ package io.cedarleaf.tx.storage.kv;
 
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
-import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 

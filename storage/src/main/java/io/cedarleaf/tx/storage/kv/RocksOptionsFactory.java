@@ -58,7 +58,10 @@ final class RocksOptionsFactory {
             .setMaxBackgroundJobs(1 + RocksResources.BACKGROUND_THREAD_COUNT)
             // An idle database must also notice that a file has reached maxFileAge, or the age that
             // CompactionSpace sets. RocksDB fixes this period at the opening.
-            .setMaxCompactionTriggerWakeupSeconds(Math.min(MAX_AGE_CHECK_INTERVAL_SECONDS, Math.ceilDiv(resources.maxFileAge.toSeconds(), AGE_CHECKS_PER_MAX_FILE_AGE)))
+            .setMaxCompactionTriggerWakeupSeconds(
+                Math.min(
+                    MAX_AGE_CHECK_INTERVAL_SECONDS,
+                    Math.ceilDiv(resources.maxFileAge.toSeconds(), AGE_CHECKS_PER_MAX_FILE_AGE)))
             .setRateLimiter(resources.rateLimiter)
             // Each step reaches the device before the next, so a file's final sync has little to
             // do.

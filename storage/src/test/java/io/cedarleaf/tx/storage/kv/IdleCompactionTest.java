@@ -1,11 +1,11 @@
 package io.cedarleaf.tx.storage.kv;
 
-import io.cedarleaf.tx.testing.DetectsMutation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -18,7 +18,9 @@ class IdleCompactionTest {
   private static final int ROW_COUNT = 20_000;
 
   @Test
-  @DetectsMutation(name = "disk-full-idle-compaction", rule = "Freeing space needs no further write.")
+  @DetectsMutation(
+      name = "disk-full-idle-compaction",
+      rule = "Freeing space needs no further write.")
   void compactsTheLastDeletionsOnANearlyFullDisk(@TempDir Path path) throws Exception {
     var disk = new MemoryDirectory();
     disk.setCapacityBytes(CAPACITY_BYTES);

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.api.Limits;
@@ -254,8 +254,13 @@ final class Admission {
   private Response createLateRefusal(ClientRequest request) {
     long queuedNanos = request.sink.getQueuedNanos();
     return queuedNanos < MIN_OVERLOAD_QUEUE_NANOS || rpcClient.isUnresponsive(request.shards[0])
-        ? Messages.createRefusal(RefusalCode.UNAVAILABLE, "the request timed out %d ms after it reached the node, before it could start".formatted(NANOSECONDS.toMillis(queuedNanos)))
-        : Messages.createRefusal(RefusalCode.OVERLOADED, "the request timed out before an event loop of the node had time for it");
+        ? Messages.createRefusal(
+            RefusalCode.UNAVAILABLE,
+            "the request timed out %d ms after it reached the node, before it could start"
+                .formatted(NANOSECONDS.toMillis(queuedNanos)))
+        : Messages.createRefusal(
+            RefusalCode.OVERLOADED,
+            "the request timed out before an event loop of the node had time for it");
   }
 
   private Response createRefusal(CreditQueue queue) {

@@ -1,0 +1,38 @@
+# Automatic trust
+
+**Problem.** After a power cut that leaves one machine dead, its shards wait for `cluster trust-disks`, because the survivors cannot prove that their disks
+are not old copies. [Outages without an operator](outages-without-an-operator.md) shows that they cannot from inside the cluster. The outside counter is evidence from outside it.
+
+**Decision.** With `--trust-disk-after`, a replica that has had no leader for that time runs the operator's `node trust-disk` on itself, and repeats it until the group serves.
+So there is no new message and no new Raft rule, and the model check of trusted disks applies as it is. It is off by default, since a rollback of a whole machine takes the counter with it.
+
+| Option | Verdict |
+|---|---|
+| A setting in the cluster map, and one coordinator that trusts all disks | Rejected. The map cannot change while the oracle waits, which is when an operator would want the setting. The coordinator would also need each node's evidence in a report |
+| Each node trusts only itself | Chosen. A node without the option or without evidence is not trusted, and the plan is refused if the others do not exclude a loss |
+| Evidence as a flag of the process: "the counter matched at this start" | Wrong in two ways, both found by reading, below |
+| Evidence as a mark of each replica, `unverified`, which its next admission ends | Chosen |
+
+## Why a flag is not enough
+
+- A volume snapshot is restored on a new machine, which has no outside counter. The first start writes one. Nothing serves, so the operator restarts the node, and now the counter matches.
+- One of two voters starts from a recognized copy. It stops being lost as soon as the other campaigns, and its `outdated` mark ends before it has caught up. After a power cut,
+  it and the demoted replica would recover without the commits of the missing voter. `AutomaticTrustTest#waitsBesideAnOldCopyThatHasNotCaughtUp` serves the old state without the mark.
+
+The marks are written whether or not the option is set, since it can be set later. Two smaller rules: a counter that is more than one increment behind its directory verifies nothing, and a node with the
+option refuses to start if it cannot write the counter.
+
+## Results
+
+`LongOutageTest`, seeds 0 to 499, with a delay of 5 s. Each of the 250 odd seeds destroys a node among up to five other outages. With the option, every eighth seed starts a recognized old copy in place of an empty disk.
+
+| | Schedules that need an operator | Invalid histories |
+|---|---:|---:|
+| Without the option | 103 of 250 | 0 of 500 |
+| With it | 0 of 250 | 0 of 500 |
+
+On real processes at 1,000 saves/s, on a busy machine, all nodes got SIGKILL and each zone stayed down in turn (`faults scenario missing-machine missing-zone`). Every shard committed again after 10.8, 12.6 and 12.2 s
+on three nodes, and after 12.9, 16.2 and 13.6 s on six, counted from the processes' start with a delay of 5 s. Both histories were valid. SIGKILL keeps unsynced writes, so only the simulation (`AutomaticTrustTest`, 3 to 9 nodes) covers their loss.
+`MissingMachineTest` repeats the cut on real processes beside an old copy: the shards wait, and have every commit once the missing node is back.
+
+The save path is unchanged. A loop with the option scans its replicas ten times a second.

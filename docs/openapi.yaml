@@ -56,6 +56,7 @@ paths:
               required: [first_index, steps]
               properties:
                 first_index: {type: integer, minimum: 0, maximum: 9999}
+                trace: {type: boolean, description: Asks for the time of each stage in the outcome}
                 boundary_indexes: {type: array, maxItems: 10000, items: {type: integer, minimum: 0, maximum: 9999}, description: The only indexes at which a new step may follow an already staged step of this request.}
                 steps: {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/Step'}}
       responses:
@@ -344,6 +345,17 @@ components:
             properties: {step_index: {type: integer}, digest: {type: string}, partition: {type: string}, item: {type: string}, index_inferred: {type: boolean}, step: {$ref: '#/components/schemas/Step'}}
         priority: {$ref: '#/components/schemas/Decimal'}
         retry_after_micros: {type: integer}
+        trace:
+          type: array
+          description: If the commit has asked for it
+          items:
+            type: object
+            required: [stage, micros]
+            properties:
+              stage: {enum: [queue, admission, forward, forward_and_home, lookup, earlier_attempts, timestamp, validation, home, replication]}
+              node: {type: integer}
+              shard: {type: integer}
+              micros: {type: integer}
         message: {type: string}
     ReadResult:
       type: object

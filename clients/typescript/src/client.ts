@@ -201,12 +201,13 @@ export class CedartxClient {
     id: string,
     steps: readonly CommitStep[],
     priority?: string,
-    { boundaryIndexes }: { boundaryIndexes?: number[] } = {},
+    { boundaryIndexes, trace }: { boundaryIndexes?: number[]; trace?: boolean } = {},
   ): Promise<Committed> {
     const outcome = await this.#decideOutcome(id, "commit", {
       steps,
       priority,
       boundary_indexes: boundaryIndexes,
+      trace,
     });
     if (outcome.status !== "COMMITTED") throw createOutcomeError(id, outcome);
     const { hot_slot, ...committed } = outcome as Committed & { hot_slot?: number };

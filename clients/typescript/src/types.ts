@@ -140,9 +140,19 @@ export interface ReadResult<Item = KeyRecord> {
   cursor?: string;
 }
 
+/** One stage of a commit, and the node for which it waited. */
+export interface TraceStage {
+  stage: string;
+  node?: number;
+  shard?: number;
+  micros: number;
+}
+
 export interface Committed {
   status: "COMMITTED";
   commit_timestamp: string;
+  /** Present if the commit has asked for it. */
+  trace?: TraceStage[];
 }
 
 export type Conflict = Required<Key> & { expected_version: Version; current_version: Version };

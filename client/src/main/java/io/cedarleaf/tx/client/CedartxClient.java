@@ -149,6 +149,15 @@ public final class CedartxClient implements AutoCloseable {
         .thenApply(response -> Responses.requireCommitted(id, response));
   }
 
+  /**
+   * Like commit. The outcome, also that of an exception, has the time of each stage on the nodes.
+   */
+  public CompletableFuture<Outcome> commitWithTrace(TransactionId id, List<Step> steps) {
+    var commit = CommitRequest.newBuilder().setId(id).addAllSteps(steps).setTrace(true);
+    return execute(Request.newBuilder().setCommit(commit).build())
+        .thenApply(response -> Responses.requireCommitted(id, response));
+  }
+
   /** Stages step durably and returns its digest, for {@link Steps#staged} at stepIndex. */
   public CompletableFuture<ByteString> stage(TransactionId id, int stepIndex, Step step) {
     return stage(id, stepIndex, step, Duration.ZERO);

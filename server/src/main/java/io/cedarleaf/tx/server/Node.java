@@ -112,6 +112,11 @@ public final class Node implements Closeable {
     }
   }
 
+  /** Logs the commits that take at least threshold from now on. */
+  public void logSlowCommits(Duration threshold) {
+    metrics.getStageMetrics().getSlowCommitLogger().setThreshold(threshold);
+  }
+
   /** Starts a {@link CoreReservation}. This must be the only node of its process. */
   public void reserveCores() {
     LoopGroup loopGroup = requireNonNull(loops);

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class TestCluster {
   private static final long CHECKPOINT_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
 
   final long budgetBytes;
+  SlowCommitLog slowCommitLog = SlowCommitLog.NONE;
   final TestNetwork network = new TestNetwork(this::runUntilIdle);
 
   /** Clears every record index after each action of a test, and after each tick. */

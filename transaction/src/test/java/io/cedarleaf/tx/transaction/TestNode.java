@@ -5,6 +5,7 @@ import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.Environment;
+import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
@@ -45,6 +46,11 @@ final class TestNode implements Environment, StorageEnvironment {
   @Override
   public int getNodeId() {
     return nodeId;
+  }
+
+  @Override
+  public SlowCommitLog getSlowCommitLog() {
+    return cluster.slowCommitLog;
   }
 
   @Override

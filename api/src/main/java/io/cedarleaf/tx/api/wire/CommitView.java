@@ -10,6 +10,7 @@ public final class CommitView extends MessageView {
   private final ViewList<StepView> steps;
   private final BoundaryIndexSet boundaryIndexes = new BoundaryIndexSet();
   private long priority;
+  private boolean trace;
 
   CommitView(int maxStepCount) {
     steps = new ViewList<>(StepView::new, maxStepCount);
@@ -27,6 +28,10 @@ public final class CommitView extends MessageView {
     return priority;
   }
 
+  public boolean getTrace() {
+    return trace;
+  }
+
   public BoundaryIndexSet getBoundaryIndexes() {
     return boundaryIndexes;
   }
@@ -37,6 +42,7 @@ public final class CommitView extends MessageView {
       case CommitRequest.ID_FIELD_NUMBER << 3 | DELIMITED -> id.mergeMessage(input, source);
       case CommitRequest.STEPS_FIELD_NUMBER << 3 | DELIMITED -> steps.readElement(input, source);
       case CommitRequest.PRIORITY_FIELD_NUMBER << 3 | VARINT -> priority = input.readInt64();
+      case CommitRequest.TRACE_FIELD_NUMBER << 3 | VARINT -> trace = input.readBool();
       case CommitRequest.BOUNDARY_INDEXES_FIELD_NUMBER << 3 | DELIMITED ->
           boundaryIndexes.readPackedElements(input);
       case CommitRequest.BOUNDARY_INDEXES_FIELD_NUMBER << 3 | VARINT ->
@@ -54,5 +60,6 @@ public final class CommitView extends MessageView {
     steps.clear();
     boundaryIndexes.clear();
     priority = 0;
+    trace = false;
   }
 }

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
+import io.cedarleaf.tx.api.Traces;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
@@ -52,6 +53,7 @@ final class TextResponses {
     if (!outcome.getMessage().isEmpty()) {
       text.append("\n  ").append(escapeText(outcome.getMessage()));
     }
+    outcome.getTraceList().forEach(stage -> text.append("\n  ").append(Traces.formatStage(stage)));
     for (Conflict conflict : outcome.getConflictsList()) {
       text.append(
           "\n  %s expected_version=%s current_version=%s"

@@ -32,6 +32,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /** The options of a node. Each can also be a key of the config file, without the dashes. */
 final class NodeOptions {
+  private static final Duration DEFAULT_SLOW_COMMIT_THRESHOLD = Duration.ofMillis(250);
+
   @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "Required.")
   private @Nullable Path dataDirectory;
 
@@ -146,6 +148,13 @@ final class NodeOptions {
   private @Nullable Duration warmUpDuration;
 
   @Option(
+      names = "--slow-commit-threshold",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Log the stages of commits that take at least this long. Default: 250ms.")
+  private @Nullable Duration slowCommitThreshold;
+
+  @Option(
       names = "--trust-disk-after",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -228,6 +237,10 @@ final class NodeOptions {
         automaticTrustDelay,
         securityDirectory,
         insecure);
+  }
+
+  Duration getSlowCommitThreshold() {
+    return requireNonNullElse(slowCommitThreshold, DEFAULT_SLOW_COMMIT_THRESHOLD);
   }
 
   Duration getWarmUpDuration() {

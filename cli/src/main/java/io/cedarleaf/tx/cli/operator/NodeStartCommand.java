@@ -56,6 +56,7 @@ final class NodeStartCommand implements Callable<Integer> {
       Node node;
       try {
         node = Node.start(loadConfig(), options.getWarmUpDuration(), NodeStartCommand::haltProcess);
+        node.logSlowCommits(options.getSlowCommitThreshold());
         node.reserveCores();
         startedNode.set(node);
         node.waitForDecommission();

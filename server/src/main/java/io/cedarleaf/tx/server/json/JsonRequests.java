@@ -29,7 +29,7 @@ import java.util.function.IntConsumer;
  */
 public final class JsonRequests {
   private static final List<String> COMMIT_FIELDS =
-      List.of("steps", "priority", "boundary_indexes");
+      List.of("steps", "priority", "boundary_indexes", "trace");
   private static final List<String> STAGE_FIELDS =
       List.of("first_index", "steps", "boundary_indexes");
   private static final List<String> STEP_FIELDS =
@@ -128,6 +128,7 @@ public final class JsonRequests {
                 reader.readArray(
                     Limits.MAX_STEP_COUNT, () -> commit.addSteps(readStep(reader, guard)));
             case "priority" -> commit.setPriority(reader.readLong());
+            case "trace" -> commit.setTrace(reader.readBoolean());
             case "boundary_indexes" -> readBoundaryIndexes(reader, commit::addBoundaryIndexes);
             default -> throw new IllegalStateException(name);
           }

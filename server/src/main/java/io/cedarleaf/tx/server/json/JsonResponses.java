@@ -5,6 +5,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Traces;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
@@ -21,6 +22,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TraceStage;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.proto.Version;
 import java.io.ByteArrayOutputStream;
@@ -146,6 +148,9 @@ public final class JsonResponses {
           writeObjects("staged_steps", outcome.getStagedStepsList(), this::writeStagedStep);
       case UNKNOWN, NOT_FOUND, UNRECOGNIZED -> {}
     }
+    if (outcome.getTraceCount() > 0) {
+      writeObjects("trace", outcome.getTraceList(), this::writeTraceStage);
+    }
     if (outcome.getPriority() != 0) {
       writeDecimal("priority", outcome.getPriority());
     }
@@ -159,6 +164,17 @@ public final class JsonResponses {
       json.writeStringProperty(
           "message", "resend the request under the same ID, or ask for the status");
     }
+  }
+
+  private void writeTraceStage(TraceStage stage) {
+    json.writeStringProperty("stage", Traces.formatType(stage));
+    if (stage.hasNodeId()) {
+      json.writeNumberProperty("node", stage.getNodeId());
+    }
+    if (stage.hasShard()) {
+      json.writeNumberProperty("shard", stage.getShard());
+    }
+    json.writeNumberProperty("micros", stage.getMicros());
   }
 
   private void writeConflict(Conflict conflict) {

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.server.loop.placement.HealthMonitor;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
+import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
 import org.agrona.MutableDirectBuffer;
 
 /** Gives the transaction protocol the clock and network of one loop. */
@@ -99,6 +100,11 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public void recordStage(CommitStage stage, long durationNanos) {
     environment.recordStage(stage, durationNanos);
+  }
+
+  @Override
+  public SlowCommitLog getSlowCommitLog() {
+    return environment.getSlowCommitLog();
   }
 
   @Override

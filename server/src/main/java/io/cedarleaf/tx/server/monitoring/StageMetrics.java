@@ -31,6 +31,12 @@ public final class StageMetrics {
           EnumSet.allOf(CommitStage.class),
           stage -> durations.labelValues(RequestMetrics.formatLabel(stage)));
 
+  private final SlowCommitLogger slowCommitLogger = new SlowCommitLogger();
+
+  public SlowCommitLogger getSlowCommitLogger() {
+    return slowCommitLogger;
+  }
+
   public void recordStage(CommitStage stage, long durationNanos) {
     if (ThreadLocalRandom.current().nextInt(SAMPLE_PERIOD) == 0) {
       requireNonNull(durationsByStage.get(stage)).observe(Math.max(0, durationNanos) / 1e9);

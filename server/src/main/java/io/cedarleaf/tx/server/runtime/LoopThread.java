@@ -31,6 +31,7 @@ import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import io.cedarleaf.tx.storage.wal.LogEnd;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
+import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
@@ -285,6 +286,11 @@ public final class LoopThread
   @Override
   public void recordStage(CommitStage stage, long durationNanos) {
     stageMetrics.recordStage(stage, durationNanos);
+  }
+
+  @Override
+  public SlowCommitLog getSlowCommitLog() {
+    return stageMetrics.getSlowCommitLogger();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TraceStage;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
@@ -27,6 +28,7 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.runtime.TraceBuilder;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.SettleCallDecoder.QueriesDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallEncoder;
@@ -63,6 +65,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   private static final long STALL_CHECK_MILLIS = 250;
 
   private static final int NO_GROUP = -1;
+  private static final int NOT_YET = Integer.MAX_VALUE;
 
   private enum State {
     /** The attempt is live, and waits for its participants or for an oracle timestamp. */
@@ -83,6 +86,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     final @Nullable ParticipantCall nextParticipant;
     long logIndex;
     boolean isContended;
+    int replyMicros = NOT_YET;
 
     ParticipantCall(int groupStart, @Nullable ParticipantCall nextParticipant) {
       this.groupStart = groupStart;
@@ -123,6 +127,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
 
     @Override
     protected void onReply(TransactionMessage reply) {
+      replyMicros = getAgeMicros();
       if (reply.getType() != MessageType.VALIDATED) {
         receiveFailure(reply.getReply());
         return;
@@ -173,6 +178,13 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
 
   private long nextStallCheckNanos;
   private long stageStartNanos;
+
+  // For the trace. Each time is from the request's arrival.
+  private final int startMicros;
+  private int timestampMicros = NOT_YET;
+  private int timestampNodeId = TraceBuilder.NONE;
+  private int proposalMicros = NOT_YET;
+
   private long attemptSequence;
   private long attemptLossVersion;
   private int pendingReplyCount;
@@ -208,6 +220,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     this.status = status;
     this.request = request;
     this.steps = steps;
+    this.startMicros = getAgeMicros();
     this.priority =
         request.isRerun()
             ? request.commit.priority
@@ -284,6 +297,8 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
       return;
     }
     oracleTimestamp = fetched;
+    timestampMicros = getAgeMicros();
+    timestampNodeId = leadership.timestampClient.getLastSourceNodeId();
     if (deferredFailure != null) {
       onFailed(deferredFailure);
     } else {
@@ -309,6 +324,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     hasParticipantDeletion = false;
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
       call.logIndex = 0;
+      call.replyMicros = NOT_YET;
       pendingReplyCount++;
       leadership.rpcClient.startCall(call.getShard(), call);
     }
@@ -318,6 +334,46 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     long nowNanos = leadership.context.getNowNanos();
     leadership.context.environment.recordStage(stage, nowNanos - stageStartNanos);
     stageStartNanos = nowNanos;
+  }
+
+  private int getAgeMicros() {
+    return request.computeAgeMicros(leadership.context.getNowNanos());
+  }
+
+  /** A stage that has not ended counts until now. */
+  void addStages(TraceBuilder trace) {
+    int nodeId = leadership.context.environment.getNodeId();
+    int nowMicros = getAgeMicros();
+    int attemptMicros = request.computeAgeMicros(attemptStartNanos);
+    trace.addStage(TraceStage.Type.LOOKUP, nodeId, leadership.shard, startMicros);
+    if (attemptCount > 1) {
+      trace.addStage(
+          TraceStage.Type.EARLIER_ATTEMPTS, nodeId, leadership.shard, attemptMicros - startMicros);
+    }
+    int readyMicros = Math.max(attemptMicros, Math.min(timestampMicros, nowMicros));
+    trace.addStage(
+        TraceStage.Type.TIMESTAMP,
+        timestampNodeId,
+        TraceBuilder.NONE,
+        Math.min(timestampMicros, nowMicros) - startMicros);
+    for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
+      int endMicros = Math.min(call.replyMicros, nowMicros);
+      readyMicros = Math.max(readyMicros, endMicros);
+      trace.addStage(
+          TraceStage.Type.VALIDATION,
+          call.getTargetNodeId(),
+          call.getShard(),
+          endMicros - attemptMicros);
+    }
+    trace.addStage(
+        TraceStage.Type.HOME,
+        nodeId,
+        leadership.shard,
+        Math.min(proposalMicros, nowMicros) - readyMicros);
+    if (proposalMicros != NOT_YET) {
+      trace.addStage(
+          TraceStage.Type.REPLICATION, nodeId, leadership.shard, nowMicros - proposalMicros);
+    }
   }
 
   private void receiveFailure(Reply reply) {
@@ -395,6 +451,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
 
   private void proposeCommitRecord(EffectList effects, long commitTimestamp) {
     finishStage(CommitStage.HOME);
+    proposalMicros = getAgeMicros();
     state = State.PROPOSED;
     // mutation transaction-commit-point: replace statement with `records.markFinal(status,
     // request.fingerprint, commitTimestamp, null);`

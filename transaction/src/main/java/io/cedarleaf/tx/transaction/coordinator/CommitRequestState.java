@@ -25,13 +25,26 @@ abstract class CommitRequestState extends RecordRequest {
   /** This request has started a {@link Commit}, and is no duplicate of another. */
   boolean started;
 
+  /** The commit that this request has started, for its trace. */
+  @Nullable Commit startedCommit;
+
   CommitRequestState(
-      EncodedCommit commit, int timeoutMillis, Responder responder, long deadlineNanos) {
-    super(deadlineNanos);
+      EncodedCommit commit, int timeoutMillis, Responder responder, long arrivalNanos) {
+    super(arrivalNanos + computeLifetimeNanos(timeoutMillis));
     this.commit = commit;
     this.timeoutMillis = timeoutMillis;
     this.responder = responder;
     this.clientTimestamp = commit.priority;
+  }
+
+  /** Outlasts the commit, so that the abort at its deadline is still reported. */
+  private static long computeLifetimeNanos(int timeoutMillis) {
+    return (2L * timeoutMillis + 1_000) * 1_000_000;
+  }
+
+  /** Returns the time from the request's arrival at this leader until timeNanos. */
+  int computeAgeMicros(long timeNanos) {
+    return (int) ((timeNanos - deadlineNanos + computeLifetimeNanos(timeoutMillis)) / 1_000);
   }
 
   /** Returns whether the client reruns the transaction after a conflict. */

@@ -2,12 +2,14 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.TraceStage;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.memory.BufferViews;
@@ -21,6 +23,7 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
+import io.cedarleaf.tx.transaction.runtime.TraceBuilder;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.StagedTransaction;
 import java.util.ArrayList;
@@ -75,10 +78,8 @@ public final class Coordinator {
                   .setMessage(leadership.reportAlteredRequest())));
       return;
     }
-    // Outlasts the commit, so that the abort at its deadline is still reported.
-    long deadlineNanos = context.getDeadlineNanos(2L * timeoutMillis + 1_000);
     var request =
-        new CommitRequestState(commit, timeoutMillis, responder, deadlineNanos) {
+        new CommitRequestState(commit, timeoutMillis, responder, context.getNowNanos()) {
           // mutation transaction-deduplicate-after-wait: replace statement with `@Override void
           // resume(StatusRecord status) { if (!waited || !startCommit(status, this)) {
           // advanceCommitRequest(status, this); } waited = true; } boolean waited;`
@@ -160,11 +161,40 @@ public final class Coordinator {
           request.responder,
           RefusalCode.ID_REUSED,
           "the transaction ID was already used with different steps; use a new ID for a new transaction");
+    } else if (needsTrace(request)) {
+      request.responder.sendResponse(createTracedResponse(status, request));
     } else if (status.abort == null) {
       request.responder.sendCommitted(status.commitTimestamp, status.hotSlot);
     } else {
       request.responder.sendResponse(status.createResponse());
     }
+  }
+
+  /** The entry node adds its own stages, so a commit may be slow below the threshold here. */
+  private boolean needsTrace(CommitRequestState request) {
+    return request.commit.isTraced
+        || (request.computeAgeMicros(context.getNowNanos()) * 1_000L
+                >= context.environment.getSlowCommitLog().getThresholdNanos() / 4 * 3
+            && context.homeTraceQuota.tryAcquire());
+  }
+
+  private Response createTracedResponse(StatusRecord status, CommitRequestState request) {
+    int nodeId = context.environment.getNodeId();
+    int ageMicros = request.computeAgeMicros(context.getNowNanos());
+    var trace =
+        new TraceBuilder()
+            .addStage(TraceStage.Type.FORWARD_AND_HOME, nodeId, leadership.shard, ageMicros);
+    if (request.startedCommit == null) {
+      trace.addStage(TraceStage.Type.LOOKUP, nodeId, leadership.shard, ageMicros);
+    } else {
+      request.startedCommit.addStages(trace);
+    }
+    Response.Builder response = status.createResponse().toBuilder();
+    response.getOutcomeBuilder().addAllTrace(trace.getStages());
+    if (status.abort == null && status.hotSlot != Sharding.NO_SLOT) {
+      response.setHotSlot(status.hotSlot);
+    }
+    return response.build();
   }
 
   /** Returns false if the request has been answered instead. */
@@ -205,6 +235,7 @@ public final class Coordinator {
               status,
               request,
               steps);
+      request.startedCommit = commit;
       if (request.reservation != null) {
         runningCommits.add(commit);
       }

@@ -145,6 +145,19 @@ public final class ClientResponse {
     return this;
   }
 
+  boolean hasOutcome() {
+    return commitTimestamp != 0 || message.hasOutcome();
+  }
+
+  Outcome decodeOutcome() {
+    return commitTimestamp == 0 ? message.getOutcome() : decode().getOutcome();
+  }
+
+  void replaceOutcome(Outcome outcome) {
+    commitTimestamp = 0;
+    message = message.toBuilder().setOutcome(outcome).build();
+  }
+
   ClientResponse setCommitTimestamp(long timestamp) {
     commitTimestamp = timestamp;
     return this;

@@ -29,6 +29,7 @@ public final class Gateway {
   private final TimestampClient timestampClient;
   private final ReadSender readSender;
   private final Admission admission;
+  private final CommitTracer tracer;
   private final WatchTable watches;
   private final FeedGateway feeds;
   private final List<ClientRequest> requests = new ArrayList<>();
@@ -47,6 +48,7 @@ public final class Gateway {
     this.readSender = new ReadSender(context, rpcClient, timestampClient);
     this.watches = new WatchTable(context, rpcClient, this);
     this.feeds = new FeedGateway(context, rpcClient);
+    this.tracer = new CommitTracer(context);
     this.admission = new Admission(context, rpcClient, this::startRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
@@ -149,6 +151,9 @@ public final class Gateway {
     int leaderId = rpcClient.getLeaderId(client.shards[0]);
     if (!context.hasPassed(client.deadlineNanos) && leaderId != context.environment.getNodeId()) {
       response.setLeaderHint(client.shards[0], leaderId);
+    }
+    if (client.type == Request.BodyCase.COMMIT) {
+      tracer.finishCommit(client, response, leaderId);
     }
     Response message = response.getMessage();
     client.releaseResult();

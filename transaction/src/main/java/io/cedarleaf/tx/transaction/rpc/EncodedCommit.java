@@ -24,11 +24,16 @@ public final class EncodedCommit {
   /** The age of the first try if the client reruns the transaction, or else 0. */
   public final long priority;
 
+  /** The client has asked for the trace. */
+  public final boolean isTraced;
+
   private final BufferPool pool;
   private final UnsafeBuffer steps;
   private int referenceCount = 1;
 
-  private EncodedCommit(long idHigh, long idLow, long priority, BufferPool pool, int stepsLength) {
+  private EncodedCommit(
+      long idHigh, long idLow, long priority, boolean isTraced, BufferPool pool, int stepsLength) {
+    this.isTraced = isTraced;
     this.idHigh = idHigh;
     this.idLow = idLow;
     this.priority = priority;
@@ -43,7 +48,9 @@ public final class EncodedCommit {
       length += StepWriter.computeLength(steps.get(index));
     }
     IdView id = view.getId();
-    var commit = new EncodedCommit(id.getHigh(), id.getLow(), view.getPriority(), pool, length);
+    var commit =
+        new EncodedCommit(
+            id.getHigh(), id.getLow(), view.getPriority(), view.getTrace(), pool, length);
     var writer = new StepWriter();
     int offset = 0;
     for (int index = 0; index < steps.size(); index++) {
@@ -55,7 +62,9 @@ public final class EncodedCommit {
 
   /** Copies call and the stepsLength bytes after it. */
   static EncodedCommit decodeCall(CommitCallDecoder call, int stepsLength, BufferPool pool) {
-    var commit = new EncodedCommit(call.idHigh(), call.idLow(), call.priority(), pool, stepsLength);
+    var commit =
+        new EncodedCommit(
+            call.idHigh(), call.idLow(), call.priority(), call.isTraced() != 0, pool, stepsLength);
     commit.steps.putBytes(0, call.buffer(), call.limit(), stepsLength);
     return commit;
   }

@@ -114,6 +114,7 @@ public final class Messenger {
         .idHigh(commit.idHigh)
         .idLow(commit.idLow)
         .priority(commit.priority)
+        .isTraced((short) (commit.isTraced ? 1 : 0))
         .timeoutMillis(timeoutMillis);
   }
 

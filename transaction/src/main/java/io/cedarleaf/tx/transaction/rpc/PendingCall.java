@@ -45,6 +45,11 @@ public abstract class PendingCall {
     return 0;
   }
 
+  /** Returns the target of the latest send, or a negative number before the first. */
+  public final int getTargetNodeId() {
+    return targetNodeId;
+  }
+
   public final boolean isPending() {
     return route != null;
   }

@@ -44,6 +44,10 @@ public interface Environment {
   /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
   default void recordStage(CommitStage stage, long durationNanos) {}
 
+  default SlowCommitLog getSlowCommitLog() {
+    return SlowCommitLog.NONE;
+  }
+
   /** Returns the least time that the loop asks for between the packets of one sender. */
   default int getBatchDelayMicros() {
     return 0;

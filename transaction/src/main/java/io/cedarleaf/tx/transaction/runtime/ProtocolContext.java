@@ -16,6 +16,7 @@ public @SuppressWarnings("EnumOrdinal") // eventCounts is never stored or sent.
 final class ProtocolContext {
   private static final int NODES_PER_INTERVAL_FACTOR = 100;
   private static final int MAX_INTERVAL_FACTOR = 10;
+  private static final int MAX_HOME_TRACES_PER_SECOND = 20;
 
   public final Environment environment;
 
@@ -23,6 +24,10 @@ final class ProtocolContext {
   public final CongestionDetector congestion;
   public final ResultPacer resultPacer;
   public final LoopMemory memory;
+
+  /** For the traces that this loop's leaders send without being asked. */
+  public final TraceQuota homeTraceQuota = new TraceQuota(this, MAX_HOME_TRACES_PER_SECOND);
+
   public final StepDigester digester = new StepDigester();
   public final DataLossReports dataLossReports = new DataLossReports();
 
@@ -44,6 +49,7 @@ final class ProtocolContext {
     this.map = map;
     this.shardMap = ShardMap.of(map);
     this.options = options;
+
     this.congestion = new CongestionDetector(environment.getNowNanos());
     this.memory = new LoopMemory(environment);
     this.resultPacer = new ResultPacer(environment);

@@ -74,6 +74,7 @@ public final class TimestampClient {
   private long isolationNanos;
   private volatile boolean isolated;
   private long newestTimestamp;
+  private int lastSourceNodeId;
   private long residueStart = Long.MAX_VALUE;
 
   public TimestampClient(ProtocolContext context, Messenger messenger) {
@@ -93,6 +94,11 @@ public final class TimestampClient {
     if (sentRounds.isEmpty() && context.hasPassed(nextCheckNanos)) {
       fetchTimestamp(() -> true, _ -> {});
     }
+  }
+
+  /** Returns the node whose reply has completed the timestamp that a waiter is being given. */
+  public int getLastSourceNodeId() {
+    return lastSourceNodeId;
   }
 
   public long getNewestTimestamp() {
@@ -214,6 +220,7 @@ public final class TimestampClient {
   }
 
   private void receiveRoundReply(int sourceNodeId, Round round, TransactionMessage reply) {
+    lastSourceNodeId = sourceNodeId;
     if (reply.getType() == MessageType.RELAYED_TIMESTAMP) {
       relayDecoder.wrap(reply.getBuffer(), reply.getBodyOffset(), relayDecoder.sbeBlockLength(), 0);
       if (matchesKnownLosses(relayDecoder.lossVersion())) {

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
+import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
@@ -21,6 +22,10 @@ public interface LoopEnvironment {
 
   /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
   default void recordStage(CommitStage stage, long durationNanos) {}
+
+  default SlowCommitLog getSlowCommitLog() {
+    return SlowCommitLog.NONE;
+  }
 
   /** Returns the fraction of one core that this loop's thread used since the last call. */
   double pollCpuUtilization();

@@ -320,16 +320,28 @@ Two fixes of safety cost availability that 0.4.0 had: W26 for a client with a si
 
 ## Tests that changed with the budgets, the health reports and the new steps
 
-A model that had written none of these changes read them, without running them. These lost strictness, and are not yet restored:
+One model read these changes, and another restored what they had lost. Neither had written them.
 
-| Test | Lost | To restore it |
+| Test | Lost | Now |
 |---|---|---|
-| `DispatcherTest`, and the TypeScript partition tests | The mocks now report their isolation | Keep one node that answers only probes, without that report |
-| `RemoteCallLimitTest`, `LeaderIntentLimitTest` | The bound for several homes | Repeat it with long keys from two homes |
-| `StalledCommitTest` | The mutant `memory-stalled-staged-commit` | Mark the rule again |
-| `SaveNoteTest`, `SecureClusterTest` | They poll `/readyz`, since a busy machine makes a node slow | Accept only slowness as the reason |
-| `ShardStateTest` | It ignores every `set*` call | List their names |
-| `SimulationTest` | No test asserts the events `feed_expired` and `large_record_dropped` | Assert both |
-| `BackupWorkload`, `FeedChecker` | They exempt expiry commits and due values | Pass both to `ExpiryChecker` |
+| `RemoteCallLimitTest`, `LeaderIntentLimitTest` | The bound for several homes | `#boundsTheIntentsOfSeveralHomesTogether`, with long keys from two homes |
+| `StalledCommitTest` | The mutant `memory-stalled-staged-commit` | Marked again, and caught |
+| `SaveNoteTest`, `SecureClusterTest` | They polled `/readyz`, since a busy machine makes a node slow | They poll only if the node has counted `slowness_detected` |
+| `ShardStateTest` | It ignored every `set*` call | It ignores two, by name |
+| `SimulationTest` | No test asserted the events `feed_expired` and `large_record_dropped` | `DeadConsumerTest` and `ChunkTest` assert their counts |
+| `FeedChecker` | It skipped the due values of a snapshot | A present one must equal the model's, and `ExpiryChecker` gets each presence and absence |
+| `BackupWorkload` | It exempted every expiry commit | One must be within the snapshot, and in a slot that has a value with a TTL. An outcome names no keys, so `ExpiryChecker` sees its effect through the backup's records |
+| `DispatcherTest` | Its mock began to report isolation | `#movesStalledCallsOnceAnotherNodeLeads` already has a node that answers only probes, without that report. Its limit is 1 s, and was 0.8 s |
+| The TypeScript partition tests | The same | Not restored, because the promise changed: that client leaves such a node only on its report. `client-faults.test.ts` requires the report from a real node |
 
-`BlobStoreTest#boundsFileSizesByLiveSize` went from a factor of 2.4 to 2.9 with the [less eager collector](written-bytes.md), whose documented bound rose.
+A second reading of later changes:
+
+| Test | Change | Assessment |
+|---|---|---|
+| `BatchingTest` | 293 lines deleted | They moved to the package `messaging`, and its fake to `FakeEnvironment`. Every assertion is kept, and three tests are new |
+| `BlobStoreTest#boundsFileSizesByLiveSize` | A factor of 2.9 instead of 2.4 | The [documented bound](written-bytes.md) rose by the same 0.5. The factor for low space is unchanged |
+| `BlobCollectorTest#spreadsTheCopies...` | Twice the rows | The same limits. It came with the larger garbage limit, and still requires 3 MiB of copies |
+| `BlobCollectorTest#copiesGraduallyMore...` | Releases its log entries 16 at a time | A changed workload with the same limits, which came with log format 5. Its step limit was already within the test's noise (see above) |
+| `CompactionSpaceTest`, `IoBudgetTest` | Incompressible values | The same assertions. Zeros no longer fill a table file |
+| `LongKeyTest` | Waits until the flushed files are replaced | Stricter: the earlier wait ended before the compaction, and its mutant survived |
+| `client-faults.test.ts`: isolation | Sends a request before each poll | The same conditions. The documented report needs a request that waits for a timestamp |

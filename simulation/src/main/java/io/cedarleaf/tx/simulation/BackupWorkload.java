@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
+import io.cedarleaf.tx.api.Sharding;
+import java.util.HashSet;
 import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import com.google.common.collect.Maps;
@@ -64,8 +66,9 @@ final class BackupWorkload {
   void checkBackup(Backup backup) {
     Map<TransactionId, Call> finalCalls = new LinkedHashMap<>();
     Set<Key> absentKeys = new LinkedHashSet<>();
-    cluster.getHistory().forEachCall(call -> collectCall(call, finalCalls, absentKeys));
-    checkOutcomes(backup, finalCalls);
+    Set<Integer> expiringSlots = new HashSet<>();
+    cluster.getHistory().forEachCall(call -> collectCall(call, finalCalls, absentKeys, expiringSlots));
+    checkOutcomes(backup, finalCalls, expiringSlots);
     ReadResult.Builder result = ReadResult.newBuilder().setSnapshot(backup.snapshot());
     for (KeyRecord record : backup.records()) {
       if (!absentKeys.remove(record.getKey())) {
@@ -90,13 +93,16 @@ final class BackupWorkload {
     cluster.countEvent("backup_checked");
   }
 
-  private static void collectCall(Call call, Map<TransactionId, Call> finalCalls, Set<Key> keys) {
+  private static void collectCall(Call call, Map<TransactionId, Call> finalCalls, Set<Key> keys, Set<Integer> expiringSlots) {
     Request request = call.request();
     Stream.concat(
             request.getCommit().getStepsList().stream(),
             Steps.listSteps(request.getStage()).stream())
         .filter(Step::hasKey)
-        .forEach(step -> keys.add(step.getKey()));
+        .forEach(step -> {
+keys.add(step.getKey());
+if (step.hasTtlSeconds()) { expiringSlots.add(Sharding.getSlot(step.getKey().getPartition())); }
+});
     TransactionStatus status = call.response().getOutcome().getStatus();
     if (status == TransactionStatus.COMMITTED || status == TransactionStatus.ABORTED) {
       finalCalls.putIfAbsent(
@@ -111,8 +117,8 @@ final class BackupWorkload {
     }
   }
 
-  /** Expects exactly the commits up to the snapshot, and at least the aborts before the start. */
-  private static void checkOutcomes(Backup backup, Map<TransactionId, Call> finalCalls) {
+  /** Expects exactly the commits up to the snapshot, and at least the aborts before the start. The history lacks the commits of expiries, which need a value with a TTL in their slot. */
+  private static void checkOutcomes(Backup backup, Map<TransactionId, Call> finalCalls, Set<Integer> expiringSlots) {
     Map<TransactionId, StoredOutcome> outcomes =
         new LinkedHashMap<>(Maps.uniqueIndex(backup.outcomes(), StoredOutcome::getId));
     finalCalls.forEach(
@@ -129,10 +135,8 @@ final class BackupWorkload {
                     .formatted(backup.snapshot(), stored, call));
           }
         });
-    if (outcomes.values().stream()
-        .anyMatch(
-            outcome ->
-                outcome.getCommitTimestamp() != 0 && !TransactionIds.isExpiryId(outcome.getId()))) {
+    outcomes.values().removeIf(outcome -> TransactionIds.isExpiryId(outcome.getId()) && outcome.getCommitTimestamp() <= backup.snapshot() && expiringSlots.contains(Sharding.getSlot(outcome.getId())));
+    if (outcomes.values().stream().anyMatch(outcome -> outcome.getCommitTimestamp() != 0)) {
       throw new SimulationFailure("a backup has commits that the history lacks: " + outcomes);
     }
   }

@@ -39,6 +39,7 @@ class DeadConsumerTest extends ScriptedTest {
 
     overwriteNote();
     assertThat(cluster.getNode(0).getReplicaStatuses().getFirst().getExpiredFeedCount()).isOne();
+    assertThat(cluster.getEventCounts().get("feed_expired")).isOne();
     assertThat(getFeed().getExpiryReason()).contains("disk");
     assertThat(readAt(firstTimestamp).getRefusal().getCode())
         .isEqualTo(RefusalCode.SNAPSHOT_EXPIRED);

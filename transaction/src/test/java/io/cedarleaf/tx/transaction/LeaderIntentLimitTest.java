@@ -40,6 +40,24 @@ class LeaderIntentLimitTest extends Scenario {
   }
 
   @Test
+  void boundsTheIntentsOfSeveralHomesTogether() {
+    slowHome.holdCommits();
+    home.holdCommits();
+    List<PendingResponse> commits =
+        IntStream.range(0, 2 * FITTING_INTENT_COUNT)
+            .mapToObj(index -> startCommit(index % 2 == 0 ? HOME : OTHER, createLongKeyPuts(index + "/", VALUE.size())))
+            .toList();
+
+    assertThat(participant.getLeader().getStatus().getValidatedIntentCount())
+        .isEqualTo(FITTING_INTENT_COUNT);
+
+    slowHome.releaseCommits();
+    home.releaseCommits();
+    commits.subList(0, FITTING_INTENT_COUNT).forEach(PendingResponse::awaitCommit);
+    commits.subList(FITTING_INTENT_COUNT, commits.size()).forEach(commit -> commit.awaitRefusal(RefusalCode.OVERLOADED));
+  }
+
+  @Test
   void countsStagedValuesAndLeavesTheirTransactionOpen() {
     Step reference = stage(0, put(KEY, VALUE, ANY));
     List<PendingResponse> commits = fillQuota();

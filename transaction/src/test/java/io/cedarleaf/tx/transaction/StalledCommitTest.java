@@ -33,6 +33,9 @@ class StalledCommitTest extends Scenario {
       network.hold(TestNetwork.isTo(cluster.getGroup(OTHER).getLeader()));
 
   @Test
+  @DetectsMutation(
+      name = "memory-stalled-staged-commit",
+      rule = "A refused commit makes its node abort the large commits that wait for a silent shard.")
   void abortsAStalledStagedCommitOnceAnotherIsRefused() {
     PendingResponse save = startStalledCommit(createId(HOME), add(HOME_KEY, 1));
     PendingResponse stalled = startStalledCommit(id, stage(0, put(KEY, VALUE, ANY)));

@@ -104,8 +104,7 @@ class SaveNoteTest {
   @Test
   void servesHealthAndMetrics() throws Exception {
     assertThat(cluster.send(0, "GET", "/livez", "").status()).isEqualTo(200);
-    // A node is not ready while it reports itself slow, as after the largest value on a busy disk.
-    waitUntil(() -> cluster.send(0, "GET", "/readyz", "").status() == 200);
+    TestCluster.assertReadyUnlessSlow(() -> cluster.send(0, "GET", "/readyz", ""), () -> cluster.send(0, "GET", "/metrics", ""));
     assertThat(cluster.send(0, "GET", "/metrics", "").text())
         .contains(
             "cedartx_request_duration_seconds_bucket{request=\"commit\"",

@@ -122,10 +122,9 @@ class SecureClusterTest {
     assertThat(sendHttps(0, method, path, token).status()).isEqualTo(expectedStatus);
   }
 
-  /** A node is not ready while the machine is too busy to run its loops. */
   @Test
   void reportsReadinessWithoutToken() throws Exception {
-    waitUntil(() -> sendHttps(0, "GET", "/readyz", null).status() == 200);
+    TestCluster.assertReadyUnlessSlow(() -> sendHttps(0, "GET", "/readyz", null), () -> sendHttps(0, "GET", "/metrics", readToken("read")));
   }
 
   @ParameterizedTest

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.Conditions;
+import java.util.concurrent.Callable;
 import io.cedarleaf.tx.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -62,6 +64,14 @@ final class TestCluster {
   Reply send(int nodeId, String method, String path, String body)
       throws IOException, InterruptedException {
     return sendRequest(getEndpoint(nodeId), method, path, body);
+  }
+
+  /** Requires readiness at once, unless a busy machine has made the node slow since its start. */
+  static void assertReadyUnlessSlow(Callable<Reply> readiness, Callable<Reply> metrics) throws Exception {
+    if (readiness.call().status() != 200) {
+      assertThat(metrics.call().text()).containsPattern("event=\"slowness_detected\"} [1-9]");
+      Conditions.waitUntil(() -> readiness.call().status() == 200);
+    }
   }
 
   static Reply sendRequest(String endpoint, String method, String path, String body)

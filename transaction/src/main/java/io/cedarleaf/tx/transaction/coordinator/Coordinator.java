@@ -106,6 +106,7 @@ public final class Coordinator {
 
   /** Frees the memory of large commits that wait for an unresponsive shard. */
   public void abortStalledCommits() {
+    // mutation memory-stalled-staged-commit: delete statement
     forEachCommit(Commit::abortIfStalled);
   }
 

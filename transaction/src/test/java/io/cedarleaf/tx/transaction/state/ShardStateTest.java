@@ -69,6 +69,7 @@ class ShardStateTest {
           .addCheckedKeys(KEY)
           .addCheckedRanges(KEY)
           .build();
+  private static final List<String> IGNORED_METHOD_NAMES = List.of("setNewestCommitTimestamp", "setPendingRanges");
   private static final List<String> EXPECTED_WRITES =
       List.of(
           "putValue[(p, i), 900, value, LOG, 7]",
@@ -101,7 +102,7 @@ class ShardStateTest {
                   getClass().getClassLoader(),
                   new Class<?>[] {ShardStore.class},
                   (_, method, arguments) -> {
-                    if (!method.getName().startsWith("set")) {
+                    if (!IGNORED_METHOD_NAMES.contains(method.getName())) {
                       recordCall(method.getName(), arguments);
                     }
                     return null;

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload.history;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
@@ -267,20 +268,25 @@ final class FeedChecker {
       position = page.getPosition();
     }
     Predicate<Key> isCertain =
-        key ->
-            isModeled(key)
-                && model.getTimeline(key).isCertainAt(snapshot)
-                && !model.getTimeline(key).getStateAt(snapshot).mayHaveExpired(snapshot);
+        key -> isModeled(key) && model.getTimeline(key).isCertainAt(snapshot);
+    Set<Key> presentKeys = records.stream().map(KeyRecord::getKey).collect(Collectors.toSet());
+    List<KeyRecord> expected = new ArrayList<>();
+    for (Key key : model.streamKeys().filter(isCertain).filter(key -> containsKey(start, key)).toList()) {
+      KeyState state = model.getTimeline(key).getStateAt(snapshot);
+      boolean isDeleted = state.mayHaveExpired(snapshot) && !presentKeys.contains(key);
+      if (state.mayHaveExpired(snapshot)) {
+        expiryChecker.checkRead(state, snapshot, isDeleted, "the snapshot from " + first);
+      }
+      KeyRecord record = modelChanges.findRecord(key, snapshot);
+      if (record != null && !isDeleted) {
+        expected.add(record);
+      }
+    }
     Comparator<KeyRecord> keyOrder =
         Comparator.comparing(record -> LostValues.formatKey(record.getKey()));
     reportDifference(
         "the snapshot at " + snapshot,
-        model
-            .streamKeys()
-            .filter(key -> containsKey(start, key) && isCertain.test(key))
-            .flatMap(key -> Stream.ofNullable(modelChanges.findRecord(key, snapshot)))
-            .sorted(keyOrder)
-            .toList(),
+        expected.stream().sorted(keyOrder).toList(),
         records.stream()
             .filter(record -> isCertain.test(record.getKey()))
             .sorted(keyOrder)

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop.messaging;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -106,6 +107,7 @@ class ChunkTest {
 
     sender.sendWithoutAcknowledgments(210);
     assertThat(sender.chunks.isSending(RECEIVER_ID, RecordKind.RAFT)).isFalse();
+    assertThat(sender.getDroppedRecordCount()).isOne();
   }
 
   @Test
@@ -120,6 +122,7 @@ class ChunkTest {
     assertThat(IntStream.range(1, NODE_COUNT))
         .filteredOn(nodeId -> sender.chunks.isSending(nodeId, RecordKind.RAFT))
         .hasSize(2);
+    assertThat(sender.getDroppedRecordCount()).isEqualTo(NODE_COUNT - 1 - 2);
   }
 
   @Test
@@ -225,6 +228,12 @@ class ChunkTest {
       ByteBuf encoded = frame.encodeFrame(environment.getFrameAllocator());
       context.runTask(() -> router.routeFrame(encoded, /* started= */ true));
       encoded.release();
+    }
+
+    long getDroppedRecordCount() {
+      var counts = new HashMap<String, Long>();
+      context.addEventCounts(counts);
+      return counts.getOrDefault("large_record_dropped", 0L);
     }
 
     List<FrameCopy> takeFrames() {

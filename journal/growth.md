@@ -6,3 +6,5 @@ One machine cannot answer these, because loopback packets are cheap, and its pro
 
 1. Nine 4-core machines at 40,000 saves/s: do placement by load and the adaptive frame rate, so far only simulated, hold where packets cost CPU time outside the node?
    Which of these shortens the p99: timestamp messages that skip the link interval, a lower priority for background threads, paced responses, or another delay?
+2. Sixty machines: a pair of nodes has about a hundred messages a second, which nine machines cannot imitate. Which frame rate, route and number of loops gives the
+   shortest commits at 40,000 saves/s, and which resource fails the first save at 240,000?

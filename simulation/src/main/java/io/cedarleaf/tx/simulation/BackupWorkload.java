@@ -1,10 +1,9 @@
 package io.cedarleaf.tx.simulation;
 
-import io.cedarleaf.tx.api.Sharding;
-import java.util.HashSet;
 import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import com.google.common.collect.Maps;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
@@ -19,6 +18,7 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.workload.history.Call;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,7 +67,9 @@ final class BackupWorkload {
     Map<TransactionId, Call> finalCalls = new LinkedHashMap<>();
     Set<Key> absentKeys = new LinkedHashSet<>();
     Set<Integer> expiringSlots = new HashSet<>();
-    cluster.getHistory().forEachCall(call -> collectCall(call, finalCalls, absentKeys, expiringSlots));
+    cluster
+        .getHistory()
+        .forEachCall(call -> collectCall(call, finalCalls, absentKeys, expiringSlots));
     checkOutcomes(backup, finalCalls, expiringSlots);
     ReadResult.Builder result = ReadResult.newBuilder().setSnapshot(backup.snapshot());
     for (KeyRecord record : backup.records()) {
@@ -93,16 +95,20 @@ final class BackupWorkload {
     cluster.countEvent("backup_checked");
   }
 
-  private static void collectCall(Call call, Map<TransactionId, Call> finalCalls, Set<Key> keys, Set<Integer> expiringSlots) {
+  private static void collectCall(
+      Call call, Map<TransactionId, Call> finalCalls, Set<Key> keys, Set<Integer> expiringSlots) {
     Request request = call.request();
     Stream.concat(
             request.getCommit().getStepsList().stream(),
             Steps.listSteps(request.getStage()).stream())
         .filter(Step::hasKey)
-        .forEach(step -> {
-keys.add(step.getKey());
-if (step.hasTtlSeconds()) { expiringSlots.add(Sharding.getSlot(step.getKey().getPartition())); }
-});
+        .forEach(
+            step -> {
+              keys.add(step.getKey());
+              if (step.hasTtlSeconds()) {
+                expiringSlots.add(Sharding.getSlot(step.getKey().getPartition()));
+              }
+            });
     TransactionStatus status = call.response().getOutcome().getStatus();
     if (status == TransactionStatus.COMMITTED || status == TransactionStatus.ABORTED) {
       finalCalls.putIfAbsent(
@@ -117,8 +123,12 @@ if (step.hasTtlSeconds()) { expiringSlots.add(Sharding.getSlot(step.getKey().get
     }
   }
 
-  /** Expects exactly the commits up to the snapshot, and at least the aborts before the start. The history lacks the commits of expiries, which need a value with a TTL in their slot. */
-  private static void checkOutcomes(Backup backup, Map<TransactionId, Call> finalCalls, Set<Integer> expiringSlots) {
+  /**
+   * Expects exactly the commits up to the snapshot, and at least the aborts before the start. The
+   * history lacks the commits of expiries, which need a value with a TTL in their slot.
+   */
+  private static void checkOutcomes(
+      Backup backup, Map<TransactionId, Call> finalCalls, Set<Integer> expiringSlots) {
     Map<TransactionId, StoredOutcome> outcomes =
         new LinkedHashMap<>(Maps.uniqueIndex(backup.outcomes(), StoredOutcome::getId));
     finalCalls.forEach(
@@ -135,7 +145,13 @@ if (step.hasTtlSeconds()) { expiringSlots.add(Sharding.getSlot(step.getKey().get
                     .formatted(backup.snapshot(), stored, call));
           }
         });
-    outcomes.values().removeIf(outcome -> TransactionIds.isExpiryId(outcome.getId()) && outcome.getCommitTimestamp() <= backup.snapshot() && expiringSlots.contains(Sharding.getSlot(outcome.getId())));
+    outcomes
+        .values()
+        .removeIf(
+            outcome ->
+                TransactionIds.isExpiryId(outcome.getId())
+                    && outcome.getCommitTimestamp() <= backup.snapshot()
+                    && expiringSlots.contains(Sharding.getSlot(outcome.getId())));
     if (outcomes.values().stream().anyMatch(outcome -> outcome.getCommitTimestamp() != 0)) {
       throw new SimulationFailure("a backup has commits that the history lacks: " + outcomes);
     }

@@ -45,7 +45,11 @@ class LeaderIntentLimitTest extends Scenario {
     home.holdCommits();
     List<PendingResponse> commits =
         IntStream.range(0, 2 * FITTING_INTENT_COUNT)
-            .mapToObj(index -> startCommit(index % 2 == 0 ? HOME : OTHER, createLongKeyPuts(index + "/", VALUE.size())))
+            .mapToObj(
+                index ->
+                    startCommit(
+                        index % 2 == 0 ? HOME : OTHER,
+                        createLongKeyPuts(index + "/", VALUE.size())))
             .toList();
 
     assertThat(participant.getLeader().getStatus().getValidatedIntentCount())
@@ -54,7 +58,9 @@ class LeaderIntentLimitTest extends Scenario {
     slowHome.releaseCommits();
     home.releaseCommits();
     commits.subList(0, FITTING_INTENT_COUNT).forEach(PendingResponse::awaitCommit);
-    commits.subList(FITTING_INTENT_COUNT, commits.size()).forEach(commit -> commit.awaitRefusal(RefusalCode.OVERLOADED));
+    commits
+        .subList(FITTING_INTENT_COUNT, commits.size())
+        .forEach(commit -> commit.awaitRefusal(RefusalCode.OVERLOADED));
   }
 
   @Test

@@ -35,7 +35,8 @@ class StalledCommitTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "memory-stalled-staged-commit",
-      rule = "A refused commit makes its node abort the large commits that wait for a silent shard.")
+      rule =
+          "A refused commit makes its node abort the large commits that wait for a silent shard.")
   void abortsAStalledStagedCommitOnceAnotherIsRefused() {
     PendingResponse save = startStalledCommit(createId(HOME), add(HOME_KEY, 1));
     PendingResponse stalled = startStalledCommit(id, stage(0, put(KEY, VALUE, ANY)));

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.cli.operator;
 
 import static io.cedarleaf.tx.cli.operator.TestCluster.formatPut;
-import static io.cedarleaf.tx.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Limits;
@@ -104,7 +103,8 @@ class SaveNoteTest {
   @Test
   void servesHealthAndMetrics() throws Exception {
     assertThat(cluster.send(0, "GET", "/livez", "").status()).isEqualTo(200);
-    TestCluster.assertReadyUnlessSlow(() -> cluster.send(0, "GET", "/readyz", ""), () -> cluster.send(0, "GET", "/metrics", ""));
+    TestCluster.assertReadyUnlessSlow(
+        () -> cluster.send(0, "GET", "/readyz", ""), () -> cluster.send(0, "GET", "/metrics", ""));
     assertThat(cluster.send(0, "GET", "/metrics", "").text())
         .contains(
             "cedartx_request_duration_seconds_bucket{request=\"commit\"",

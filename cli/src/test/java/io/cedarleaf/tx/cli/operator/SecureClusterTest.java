@@ -124,7 +124,9 @@ class SecureClusterTest {
 
   @Test
   void reportsReadinessWithoutToken() throws Exception {
-    TestCluster.assertReadyUnlessSlow(() -> sendHttps(0, "GET", "/readyz", null), () -> sendHttps(0, "GET", "/metrics", readToken("read")));
+    TestCluster.assertReadyUnlessSlow(
+        () -> sendHttps(0, "GET", "/readyz", null),
+        () -> sendHttps(0, "GET", "/metrics", readToken("read")));
   }
 
   @ParameterizedTest

@@ -2,9 +2,8 @@ package io.cedarleaf.tx.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.testing.Conditions;
-import java.util.concurrent.Callable;
 import io.cedarleaf.tx.cli.Main;
+import io.cedarleaf.tx.testing.Conditions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -67,7 +67,8 @@ final class TestCluster {
   }
 
   /** Requires readiness at once, unless a busy machine has made the node slow since its start. */
-  static void assertReadyUnlessSlow(Callable<Reply> readiness, Callable<Reply> metrics) throws Exception {
+  static void assertReadyUnlessSlow(Callable<Reply> readiness, Callable<Reply> metrics)
+      throws Exception {
     if (readiness.call().status() != 200) {
       assertThat(metrics.call().text()).containsPattern("event=\"slowness_detected\"} [1-9]");
       Conditions.waitUntil(() -> readiness.call().status() == 200);

@@ -69,7 +69,8 @@ class ShardStateTest {
           .addCheckedKeys(KEY)
           .addCheckedRanges(KEY)
           .build();
-  private static final List<String> IGNORED_METHOD_NAMES = List.of("setNewestCommitTimestamp", "setPendingRanges");
+  private static final List<String> IGNORED_METHOD_NAMES =
+      List.of("setNewestCommitTimestamp", "setPendingRanges");
   private static final List<String> EXPECTED_WRITES =
       List.of(
           "putValue[(p, i), 900, value, LOG, 7]",

@@ -23,7 +23,8 @@ final class ExpiryChecker {
 
   /** state must have a TTL. */
   void checkRead(KeyState state, long snapshot, boolean isAbsent, Object evidence) {
-    narrowDeletion(state, isAbsent ? Range.atMost(snapshot) : Range.greaterThan(snapshot), evidence);
+    narrowDeletion(
+        state, isAbsent ? Range.atMost(snapshot) : Range.greaterThan(snapshot), evidence);
   }
 
   /** Checks a committed transaction that has an expiry's ID. */

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.workload.history;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
@@ -35,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -271,7 +271,8 @@ final class FeedChecker {
         key -> isModeled(key) && model.getTimeline(key).isCertainAt(snapshot);
     Set<Key> presentKeys = records.stream().map(KeyRecord::getKey).collect(Collectors.toSet());
     List<KeyRecord> expected = new ArrayList<>();
-    for (Key key : model.streamKeys().filter(isCertain).filter(key -> containsKey(start, key)).toList()) {
+    for (Key key :
+        model.streamKeys().filter(isCertain).filter(key -> containsKey(start, key)).toList()) {
       KeyState state = model.getTimeline(key).getStateAt(snapshot);
       boolean isDeleted = state.mayHaveExpired(snapshot) && !presentKeys.contains(key);
       if (state.mayHaveExpired(snapshot)) {

@@ -197,10 +197,11 @@
     <field name="callId" id="1" type="int64"/>
     <field name="term" id="2" type="int64" description="In a reply, the term of the replica. In a commit or a protocol buffer call, the term that the caller expects. Otherwise 0."/>
     <field name="lossVersion" id="7" type="int64" description="ClusterMap.loss_version of the sender's loop."/>
-    <field name="groupNumber" id="3" type="int32"/>
+    <field name="groupNumber" id="3" type="uint16"/>
     <field name="callerLoopIndex" id="4" type="int16" description="-1 in a reply."/>
     <field name="messageType" id="5" type="MessageType"/>
     <field name="load" id="6" type="uint8" description="In a reply, the load of its loop in percent. In a commit or a protocol buffer call, the number of this send."/>
+    <field name="splitCount" id="200" type="uint16" description="In a call, the split count of its shard in the ShardMap that routed it."/>
   </sbe:message>
 
   <sbe:message name="ResolveCall" id="33" description="Tells a participant that its intent is committed.">

@@ -45,7 +45,7 @@ public final class Sharding {
     return getSlot(id.getHigh(), id.getLow());
   }
 
-  static int getSlot(long idHigh, long idLow) {
+  public static int getSlot(long idHigh, long idLow) {
     var checksum = new CRC32C();
     updateChecksum(checksum, idHigh);
     updateChecksum(checksum, idLow >>> 16);
@@ -61,7 +61,10 @@ public final class Sharding {
 
   /** Returns the placement of a shard or the metadata group. */
   public static GroupPlacement getPlacement(ClusterMap map, int group) {
-    return group == ShardMap.of(map).getMetadataGroup() ? map.getMetadata() : map.getShards(group);
+    int metadataGroup = ShardMap.getMetadataGroup(map);
+    return group == metadataGroup
+        ? map.getMetadata()
+        : map.getShards(group < metadataGroup ? group : group - 1);
   }
 
   /** Returns the nodes that hold group, preferred leader first, and those that a move has added. */

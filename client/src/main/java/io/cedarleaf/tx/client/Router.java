@@ -103,7 +103,8 @@ final class Router {
   void updateMap(ClusterMap newMap) {
     if (routes.isEmpty() || newMap.getVersion() > map.getVersion()) {
       map = newMap;
-      shardMap = ShardMap.of(map);
+      // The nodes of a pending shard forward to its parent, so no new map is needed when it serves.
+      shardMap = ShardMap.createInitial(map.getShardsCount());
       grid = new NodeGrid(map);
       nodesById.clear();
       for (NodeDescriptor descriptor : map.getNodesList()) {

@@ -250,6 +250,7 @@ public final class Node implements Closeable {
     peerServer.acceptFrames(loopGroup.getThreads());
     peerServer.acceptJoins((node, callback) -> addNode(maps, loopGroup, node, callback));
     dispatcher.attachLoops(loopGroup.getThreads(), ShardMap.of(metadata.getClusterMap()));
+    maps.addListener(map -> dispatcher.updateShardMap(ShardMap.of(map)));
     admin.attachLoops(loopGroup, peerServer);
     waitForStart(clientServer);
     logger.info(

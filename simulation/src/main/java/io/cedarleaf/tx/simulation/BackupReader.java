@@ -43,7 +43,7 @@ final class BackupReader {
   BackupReader(
       SimulatedCluster cluster, MaintenanceClient client, RandomGenerator random, Duration pause) {
     this.cluster = cluster;
-    this.client = client;
+    this.client = client.recountShards();
     this.random = random;
     this.pause = pause;
     pinId = client.generateId();

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import java.util.ArrayList;
@@ -15,7 +16,12 @@ import java.util.stream.IntStream;
  */
 final class DataLossBudget {
   /** A loss lasts until a process of nodeId that started after startCount others has recovered. */
-  private record Loss(int nodeId, int group, int startCount, boolean isCopy) {}
+  private record Loss(int nodeId, int group, int startCount, boolean isCopy, int groupCount) {
+    /** The node may also lose its replica of a group that a split has created since. */
+    boolean affectsGroup(int otherGroup) {
+      return otherGroup == group || otherGroup >= groupCount;
+    }
+  }
 
   private final SimulatedCluster cluster;
   private final boolean unbounded;
@@ -87,7 +93,14 @@ final class DataLossBudget {
       return false;
     }
     groups.forEach(
-        group -> losses.add(new Loss(node.getId(), group, cluster.getStartCount(), isCopy)));
+        group ->
+            losses.add(
+                new Loss(
+                    node.getId(),
+                    group,
+                    cluster.getStartCount(),
+                    isCopy,
+                    cluster.getShardMap().getGroupCount())));
     return true;
   }
 
@@ -114,7 +127,8 @@ final class DataLossBudget {
     losses.replaceAll(
         loss ->
             loss.nodeId == nodeId
-                ? new Loss(nodeId, loss.group, cluster.getStartCount(), loss.isCopy)
+                ? new Loss(
+                    nodeId, loss.group, cluster.getStartCount(), loss.isCopy, loss.groupCount)
                 : loss);
   }
 
@@ -125,7 +139,7 @@ final class DataLossBudget {
   private IntStream listLostNodeIds(int group) {
     losses.removeIf(this::isRepaired);
     return IntStream.concat(
-            losses.stream().filter(loss -> loss.group == group).mapToInt(Loss::nodeId),
+            losses.stream().filter(loss -> loss.affectsGroup(group)).mapToInt(Loss::nodeId),
             cluster.getNodes().stream()
                 .filter(node -> node.canStart() && node.hasDamage(group))
                 .mapToInt(SimulatedNode::getId))
@@ -178,7 +192,10 @@ final class DataLossBudget {
             .filter(SimulatedNode::canStart)
             .map(
                 node ->
-                    node.getStoredMap().getVersion() > 0 ? node.getStoredMap() : cluster.getMap())
+                    node.getStoredMap().getVersion() > 0
+                            && ShardMap.of(node.getStoredMap()).hasGroup(group)
+                        ? node.getStoredMap()
+                        : cluster.getMap())
             .mapToInt(map -> Sharding.getPlacement(map, group).getNodeIdsCount())
             .min()
             .orElseThrow();

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
@@ -40,8 +41,8 @@ final class DiskFaults {
   void saveDisk(SimulatedNode node) {
     ClusterMap map = node.getStoredMap();
     if (map.getVersion() == 0
-        || cluster
-            .getGroups()
+        || ShardMap.of(map)
+            .listGroups()
             .allMatch(group -> Sharding.getPlacement(map, group).getNodeIdsCount() > 1)) {
       oldDisksByNodeId.put(node.getId(), node.copyDisk());
     }

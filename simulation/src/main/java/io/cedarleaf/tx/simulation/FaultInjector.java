@@ -160,7 +160,7 @@ final class FaultInjector {
   }
 
   private int chooseGroup() {
-    return random.nextInt(cluster.getConfig().getShardMap().getGroupCount());
+    return random.nextInt(cluster.getShardMap().getGroupCount());
   }
 
   /** Returns a node that has joined. It may have been decommissioned since. */

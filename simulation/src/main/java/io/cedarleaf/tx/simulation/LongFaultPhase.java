@@ -38,7 +38,7 @@ final class LongFaultPhase {
    * does not wait for the cluster to recover.
    */
   CompletableFuture<Void> runPhase(CedartxClient client, Runnable startMoves) {
-    int group = random.nextInt(cluster.getConfig().getShardMap().getGroupCount());
+    int group = random.nextInt(cluster.getShardMap().getGroupCount());
     var nodeIds =
         new ArrayList<>(cluster.getReplicaNodes(group).stream().map(SimulatedNode::getId).toList());
     if (nodeIds.size() < 3) {

@@ -21,10 +21,21 @@ final class MaintenanceClient {
 
   private final SimulatedCluster cluster;
   private final CedartxClient client;
+  private final int shardCount;
 
   MaintenanceClient(SimulatedCluster cluster) {
+    this(cluster, cluster.createClient(options -> options.withTimeout(Duration.ofSeconds(2))));
+  }
+
+  private MaintenanceClient(SimulatedCluster cluster, CedartxClient client) {
     this.cluster = cluster;
-    client = cluster.createClient(options -> options.withTimeout(Duration.ofSeconds(2)));
+    this.client = client;
+    shardCount = cluster.getShardMap().getShardCount();
+  }
+
+  /** Returns a client that has the present shard count, as a command that starts now. */
+  MaintenanceClient recountShards() {
+    return new MaintenanceClient(cluster, client);
   }
 
   TransactionId generateId() {
@@ -43,7 +54,10 @@ final class MaintenanceClient {
   }
 
   CompletableFuture<Response> sendToShard(int shard, MaintenanceRequest.Builder request) {
-    return executeRequest(Request.newBuilder().setMaintenance(request.setShard(shard)).build());
+    return executeRequest(
+        Request.newBuilder()
+            .setMaintenance(request.setShard(shard).setShardCount(shardCount))
+            .build());
   }
 
   CompletableFuture<List<Response>> sendToAllShards(MaintenanceRequest.Builder request) {
@@ -52,8 +66,7 @@ final class MaintenanceClient {
 
   /** Runs task for all shards concurrently, and returns the results in shard order. */
   <T> CompletableFuture<List<T>> runOnAllShards(IntFunction<CompletableFuture<T>> task) {
-    List<CompletableFuture<T>> futures =
-        IntStream.range(0, cluster.getConfig().shardCount()).mapToObj(task).toList();
+    List<CompletableFuture<T>> futures = IntStream.range(0, shardCount).mapToObj(task).toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }

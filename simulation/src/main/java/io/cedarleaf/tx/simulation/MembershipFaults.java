@@ -50,11 +50,7 @@ final class MembershipFaults {
   void finishFaults(Runnable stopLoad) {
     stopped = true;
     operator.joinSpareNodes();
-    RaftOptions raft = cluster.getConfig().options().raft();
-    if ((long) raft.maxMessageBytes() * raft.maxInflightMessages() < MIN_LOADED_WINDOW_BYTES) {
-      cluster.runFor(LOADED_SETTLING_DURATION);
-      stopLoad.run();
-    }
+    stopExcessiveLoad(cluster, stopLoad);
     operator.waitUntilSettled();
     if (cluster.getConfig().replicaCount() == 1 && cluster.getMembers().size() >= MIN_NODE_COUNT) {
       cluster.waitUntil("every group has three voters", this::hasGrown);
@@ -69,10 +65,18 @@ final class MembershipFaults {
         "no move runs",
         () ->
             cluster
-                .getConfig()
                 .getShardMap()
                 .listGroups()
                 .noneMatch(group -> Sharding.getPlacement(cluster.getMap(), group).hasMove()));
+  }
+
+  /** Stops the load after a while if no copy of a shard could keep up with it. */
+  static void stopExcessiveLoad(SimulatedCluster cluster, Runnable stopLoad) {
+    RaftOptions raft = cluster.getConfig().options().raft();
+    if ((long) raft.maxMessageBytes() * raft.maxInflightMessages() < MIN_LOADED_WINDOW_BYTES) {
+      cluster.runFor(LOADED_SETTLING_DURATION);
+      stopLoad.run();
+    }
   }
 
   /** A decommissioned node whose old map lists no member has nobody to tell it to exit. */

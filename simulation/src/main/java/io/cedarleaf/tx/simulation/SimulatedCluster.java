@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.Message;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -99,6 +100,11 @@ public final class SimulatedCluster {
   /** Returns the newest map that any node has stored. */
   public ClusterMap getMap() {
     return mapsByVersion.lastEntry().getValue();
+  }
+
+  /** Returns that of {@link #getMap}. */
+  public ShardMap getShardMap() {
+    return ShardMap.of(getMap());
   }
 
   public EventQueue getEvents() {
@@ -237,7 +243,7 @@ public final class SimulatedCluster {
     if (!pollCondition(isReady, WAIT_TIMEOUT) && !waitForSnapshots(isReady)) {
       throw new SimulationFailure("timeout while waiting until every node is ready");
     }
-    for (int group = 0; group < config.getShardMap().getGroupCount(); group++) {
+    for (int group = 0; group < getShardMap().getGroupCount(); group++) {
       waitForLeader(group);
     }
   }
@@ -291,7 +297,7 @@ public final class SimulatedCluster {
 
   /** Returns a partition that lies on shard and starts with prefix. */
   public String findPartition(String prefix, int shard) {
-    return config.getShardMap().findPartition(prefix, shard);
+    return getShardMap().findPartition(prefix, shard);
   }
 
   public History getHistory() {
@@ -328,7 +334,7 @@ public final class SimulatedCluster {
 
   /** Returns the shards and the metadata group. */
   IntStream getGroups() {
-    return config.getShardMap().listGroups();
+    return getShardMap().listGroups();
   }
 
   List<SimulatedNode> getReplicaNodes(int group) {

@@ -538,7 +538,10 @@ public final class SimulatedNode {
           NodeLoop loop =
               random.nextInt(4) == 0
                   ? chooseLoop(current)
-                  : current.getLoopOf(view.getPreferredGroup(cluster.getConfig().getShardMap()));
+                  : current.getLoopOf(
+                      cluster
+                          .getShardMap()
+                          .getGroup(view.getPreferredShard(cluster.getShardMap())));
           new SimulatedRequest(view, current.getCpu(loop), callback).sendTo(loop);
         });
   }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import com.google.common.base.Throwables;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
@@ -67,6 +68,9 @@ public final class Simulation {
   private final boolean hasLongFault;
   private final long seed;
 
+  /** Null in a run that splits no shard. */
+  private final @Nullable SplitWorkload splitWorkload;
+
   /** Null in a run without a change feed. */
   private @Nullable FeedWorkload feedWorkload;
 
@@ -75,7 +79,7 @@ public final class Simulation {
   /** Holds cluster, and then the target of the restore. */
   private final List<SimulatedCluster> clusters = new ArrayList<>();
 
-  private Simulation(long seed) {
+  private Simulation(long seed, boolean splitsShards) {
     this.seed = seed;
     random = new SplittableRandom(seed);
     ClusterConfig config = ClusterConfig.createRandom(random);
@@ -85,17 +89,32 @@ public final class Simulation {
     if (seed % SEEDS_PER_GROWTH_RUN == 0) {
       config = config.withSingleFounder();
     }
+    if (splitsShards && !config.hasMoves()) {
+      // Without a rebuild delay, every node counts as dead.
+      config =
+          config.withMoves(
+              /* spareCount= */ 0, MoveSettings.newBuilder().setRebuildDelayMillis(60_000).build());
+    }
     cluster = new SimulatedCluster(config, random.nextLong());
     clusters.add(cluster);
     scheduler = cluster.getEvents()::schedule;
     budget = new DataLossBudget(cluster, seed % SEEDS_PER_UNBOUNDED_LOSS_RUN == 0);
     hasLongFault = seed % SEEDS_PER_LONG_FAULT_RUN == 0;
     backupWorkload = new BackupWorkload(cluster, random.split());
+    splitWorkload = splitsShards ? new SplitWorkload(cluster, random.split()) : null;
   }
 
   /** Runs seed on the calling thread. Runs share no state. */
   public static SimulationResult runSeed(long seed) {
-    var simulation = new Simulation(seed);
+    return runSimulation(new Simulation(seed, /* splitsShards= */ false));
+  }
+
+  /** Like runSeed, but doubles the shard count twice during the faults. */
+  public static SimulationResult runSeedWithSplits(long seed) {
+    return runSimulation(new Simulation(seed, /* splitsShards= */ true));
+  }
+
+  private static SimulationResult runSimulation(Simulation simulation) {
     String failure = null;
     try {
       simulation.runPhases();
@@ -113,7 +132,8 @@ public final class Simulation {
       traceDigest ^= cluster.getEvents().getTraceDigest();
       description.add(cluster.describeRun());
     }
-    return new SimulationResult(seed, traceDigest, counts, failure, description.toString());
+    return new SimulationResult(
+        simulation.seed, traceDigest, counts, failure, description.toString());
   }
 
   /** No fault alters a record or memory, and a resend or a load would hide a wrong encoder. */
@@ -175,6 +195,10 @@ public final class Simulation {
     }
     cluster.waitUntilReady();
     CedartxClient client = cluster.createClient();
+    if (splitWorkload != null) {
+      splitWorkload.resendCommits(client);
+      splitWorkload.waitForRowDeletion();
+    }
     commitOnEveryShard(client);
     readEverything(client);
     readFromEveryReplica(client);
@@ -218,8 +242,7 @@ public final class Simulation {
   private List<SimulatedNode> shuffleNodesOfRandomGroup() {
     var nodes =
         new ArrayList<>(
-            cluster.getReplicaNodes(
-                random.nextInt(cluster.getConfig().getShardMap().getGroupCount())));
+            cluster.getReplicaNodes(random.nextInt(cluster.getShardMap().getGroupCount())));
     Collections.shuffle(nodes, random);
     return nodes;
   }
@@ -281,11 +304,18 @@ public final class Simulation {
       backupWorkload.scheduleBackups(
           random.nextInt(1, 4), faultGap.multipliedBy(MEAN_FAULT_COUNT + 2));
     }
-    cluster.runFor(faultGap.multipliedBy(MEAN_FAULT_COUNT));
+    if (splitWorkload == null) {
+      cluster.runFor(faultGap.multipliedBy(MEAN_FAULT_COUNT));
+    } else {
+      splitWorkload.runDuringFaults(faultGap.multipliedBy(MEAN_FAULT_COUNT));
+    }
     faults.repairAll();
     budget.getExceededGroups().forEach(group -> new RefusalMonitor(cluster, group).pollGroup());
     if (withMoves) {
       membershipFaults.finishFaults(workload::stop);
+    }
+    if (splitWorkload != null) {
+      splitWorkload.finishSplits(workload::stop);
     }
     cluster.waitUntilReady();
     cluster.runFor(faultGap);
@@ -343,7 +373,7 @@ public final class Simulation {
 
   private void commitOnEveryShard(CedartxClient client) {
     List<Step> steps =
-        IntStream.range(0, cluster.getConfig().shardCount())
+        IntStream.range(0, cluster.getShardMap().getShardCount())
             .mapToObj(shard -> Steps.add(Steps.key(cluster.findPartition("live", shard), ""), 1))
             .toList();
     for (Step step : steps) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
@@ -121,7 +122,7 @@ class MalformedRecordTest extends ScriptedTest {
   void dropsAReplyForAGroupThatDoesNotExist() {
     assertDropped(
         isOfType(MessageType.VALIDATED),
-        body -> new CallHeaderEncoder().wrap(body, 0).groupNumber(1_000));
+        body -> new CallHeaderEncoder().wrap(body, 0).groupNumber(ShardMap.MAX_SHARD_COUNT + 1));
   }
 
   @Test

@@ -31,6 +31,12 @@ class SimulationTest {
           "altered_index_cleared",
           "altered_request_refused",
           "malformed_record_dropped",
+          "disk_trusted_automatically",
+          "slow_commit",
+          "call_moved",
+          "split_copy_started",
+          "split_handover_cancelled",
+          "split_handed_over",
           "feed_expired",
           "large_record_dropped");
 

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -37,6 +38,7 @@ final class Shard implements GroupReplica {
 
   private final LongFunction<ShardLeader> leaderFactory;
   private final int shard;
+  private final int group;
   private final ProtocolContext context;
   private final Messenger messenger;
   private final ReplicatedLog log;
@@ -52,7 +54,7 @@ final class Shard implements GroupReplica {
   private long nextStagingReportNanos;
 
   Shard(
-      int shard,
+      int group,
       ProtocolContext context,
       LoopScratch scratch,
       ShardRpcClient rpcClient,
@@ -60,14 +62,17 @@ final class Shard implements GroupReplica {
       Gateway gateway,
       ReplicatedLog log,
       ShardStore store) {
-    this.shard = shard;
+    this.group = group;
+    this.shard = context.shardMap.getShardOfGroup(group);
     this.context = context;
     this.messenger = rpcClient.messenger;
     this.nextStagingReportNanos = context.getNowNanos();
     this.log = log;
     this.timestampClient = timestampClient;
     this.store = store;
-    this.state = new ShardState(store, context.environment.getBufferPool(), scratch.applier);
+    this.state =
+        new ShardState(
+            store, context.environment.getBufferPool(), scratch.applier, context.shardMap, shard);
     // A legal transaction must not fill the staged share alone, which would refuse its last steps.
     state.openRecords.limitRowCharge(
         context.environment.getMemoryBudget().capCharge(Long.MAX_VALUE));
@@ -129,7 +134,7 @@ final class Shard implements GroupReplica {
   @Override
   public void followMap() {
     // mutation loss-stop-leader: replace condition with `false`
-    if (leader != null && leader.getTerm() < context.getLossTerm(shard)) {
+    if (leader != null && leader.getTerm() < context.getLossTerm(group)) {
       stopLeading();
     }
   }
@@ -145,7 +150,7 @@ final class Shard implements GroupReplica {
       leader.stop();
       leader = null;
       // mutation memory-remote-call-leadership: delete statement
-      messenger.callReservations.releaseGroup(shard);
+      messenger.callReservations.releaseGroup(group);
     }
   }
 
@@ -182,7 +187,7 @@ final class Shard implements GroupReplica {
   @Override
   public void fillStatus(ReplicaStatus.Builder status) {
     status
-        .setServing(leader != null && leader.isServing())
+        .setServing(leader != null && (leader.isServing() || isPendingShard()))
         .setHighestTimestamp(
             Math.max(state.getHighestTimestamp(), timestampClient.getNewestTimestamp()))
         .setOutcomeHorizonMillis(state.maintenance.getState().getOutcomeHorizonMillis())
@@ -204,12 +209,57 @@ final class Shard implements GroupReplica {
     if (leader != null
         && leader.isServing()
         && (!responder.isWrite() || message.getTerm() >= leader.getTerm())) {
-      if (messenger.callReservations.tryAdmitCall(message, responder)) {
+      if (checkSplitCount(message, responder)
+          && messenger.callReservations.tryAdmitCall(message, responder)) {
         leader.handleCall(message, responder);
       }
+    } else if (leader != null
+        && (message.getCall().hasSplit() || (isPendingShard() && message.getCall().hasProbe()))) {
+      leader.handleCall(message, responder);
     } else {
       responder.sendNotLeader(log.getLeaderId());
     }
+  }
+
+  /**
+   * Returns false after answering a call that was routed for other slots than this shard has. A
+   * split replaces the leader object, so no call needs another check after a wait.
+   */
+  private boolean checkSplitCount(TransactionMessage message, Responder responder) {
+    int splitCount = state.splits.getSplitCount();
+    if (message.getSplitCount() == splitCount || !dependsOnSlots(message)) {
+      return true;
+    }
+    if (message.getSplitCount() < splitCount) {
+      responder.sendReply(Reply.newBuilder().setSplitCount(splitCount));
+    } else if (!message.getCall().hasProbe()) {
+      responder.sendNotLeader(-1);
+    }
+    return message.getCall().hasProbe();
+  }
+
+  /** A home settles its earlier attempts, whichever shard has their IDs now. */
+  private static boolean dependsOnSlots(TransactionMessage call) {
+    return switch (call.getType()) {
+      case SETTLE, RESOLVE -> false;
+      case CALL ->
+          switch (call.getCall().getBodyCase()) {
+            case GET_WATERMARK,
+                DROP_INTENTS,
+                DROP_STAGED_INTENTS,
+                REPORT_STAGING_FULL,
+                FAIL_STALLED_VALIDATION,
+                SPLIT ->
+                false;
+            default -> true;
+          };
+      default -> true;
+    };
+  }
+
+  @Override
+  public boolean isPendingShard() {
+    return state.splits.isPending();
   }
 
   @Override
@@ -241,7 +291,7 @@ final class Shard implements GroupReplica {
       leader.tick();
       // The data of an expired call stays in memory until its proposal is applied.
       if (context.congestion.getUnappliedBytes() < MAX_SMALL_BACKLOG_BYTES) {
-        messenger.callReservations.releaseExpiredCalls(shard);
+        messenger.callReservations.releaseExpiredCalls(group);
       }
     } else if (context.environment.getMemoryBudget().isStagedShareFull()) {
       reportStagingFull();
@@ -253,7 +303,7 @@ final class Shard implements GroupReplica {
     if (log.getLeaderId() >= 0 && context.hasPassed(nextStagingReportNanos)) {
       nextStagingReportNanos = context.getDeadlineNanos(StagingAdmission.REPORT_INTERVAL_MILLIS);
       Call report = Call.newBuilder().setReportStagingFull(context.environment.getNodeId()).build();
-      messenger.sendCall(log.getLeaderId(), shard, context.allocateCallId(), report);
+      messenger.sendCall(log.getLeaderId(), group, context.allocateCallId(), report);
     }
   }
 

@@ -29,6 +29,8 @@ import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
+import io.cedarleaf.tx.transaction.split.SplitSource;
+import io.cedarleaf.tx.transaction.split.SplitTarget;
 import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
@@ -53,6 +55,8 @@ final class ShardLeader {
   private final OutcomePurger purger;
   private final ValueExpirer expirer;
   private final AbortDetailEraser detailEraser;
+  private final SplitSource splitSource;
+  private final SplitTarget splitTarget;
   private final Supplier<Proposer> proposers;
   private boolean serving;
   private long unappliedBytes;
@@ -77,10 +81,16 @@ final class ShardLeader {
     this.expirer = new ValueExpirer(leadership, validator.keys, gateway);
     this.purger = new OutcomePurger(leadership);
     this.detailEraser = new AbortDetailEraser(leadership);
+    this.splitSource = new SplitSource(validator, () -> unappliedBytes > 0);
+    this.splitTarget = new SplitTarget(leadership);
   }
 
   /** Every entry of earlier terms must have been applied. */
   void start() {
+    if (leadership.state.splits.isPending()) {
+      return;
+    }
+    splitSource.activateNewShard();
     leadership.timestampClient.reportUsedTimestamp(leadership.state.getNewestCommitTimestamp());
     // mutation transaction-ceiling-used-timestamp: delete statement
     leadership.timestampClient.reportUsedTimestamp(
@@ -94,7 +104,12 @@ final class ShardLeader {
     // Once the map has the loss, an oracle timestamp proves that no loop gets a later one without
     // that map.
     needsFloor =
-        leadership.context.getLossTerm(leadership.shard) < leadership.log.getLastLoss().getTerm();
+        leadership.context.getLossTerm(leadership.context.shardMap.getGroup(leadership.shard))
+            < leadership.log.getLastLoss().getTerm();
+    // With an earlier map, this leader would take the keys that have moved for its own.
+    int splitCount = leadership.state.splits.getSplitCount();
+    needsFloor |= !leadership.context.shardMap.coversSplitCount(splitCount);
+    leadership.rpcClient.learnSplit(leadership.shard, splitCount);
     // mutation loss-wait-for-map: replace condition with `false`
     if (needsFloor) {
       return;
@@ -165,6 +180,7 @@ final class ShardLeader {
 
   void stop() {
     leadership.stop();
+    splitSource.closeCopy();
     addUnappliedBytes(-unappliedBytes);
   }
 
@@ -212,7 +228,13 @@ final class ShardLeader {
               message.retainCommit(leadership.context.environment.getBufferPool()),
               message.getCommitTimeoutMillis(),
               responder);
-      case VALIDATE -> participant.validate(message, responder);
+      case VALIDATE -> {
+        if (splitSource.isHandingOver()) {
+          responder.sendNotLeader(-1);
+        } else {
+          participant.validate(message, responder);
+        }
+      }
       case SETTLE -> settleHandler.handleRequest(message, responder);
       case RESOLVE -> validator.settler.receiveResolution(message);
       case READ -> reader.startRead(message, responder);
@@ -251,6 +273,7 @@ final class ShardLeader {
           participant.failStalledValidation(call.getFailStalledValidation());
       case POLL_WRITES -> leadership.recentWrites.handlePoll(call.getPollWrites(), responder);
       case FEED -> feedHandler.handleCall(call.getFeed(), responder);
+      case SPLIT -> splitTarget.handleCall(call.getSplit(), responder);
       case PROBE -> responder.sendDone();
       case BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());
@@ -305,9 +328,12 @@ final class ShardLeader {
       expirer.tick();
       // mutation deletion-abort-details: delete statement
       detailEraser.tick();
+      splitSource.advanceSplit();
       leadership.proposals.flush();
     } else if (needsFloor) {
       fetchFloor();
+    } else {
+      splitTarget.tick();
     }
   }
 
@@ -318,6 +344,9 @@ final class ShardLeader {
   }
 
   void finishTurn() {
+    if (serving) {
+      splitSource.advanceSplit();
+    }
     reader.finishTurn();
     leadership.recentWrites.finishTurn();
     validator.settler.finishTurn();

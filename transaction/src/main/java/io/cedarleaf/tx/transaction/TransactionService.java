@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
+import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.wire.RequestView;
@@ -46,7 +48,7 @@ public final class TransactionService {
   private final MessageStructure messageStructure = new MessageStructure();
   private final LoopScratch scratch = new LoopScratch();
   private final BitSet groupsWithDataLoss = new BitSet();
-  private final int[] callCountsByGroup;
+  private int[] callCountsByGroup;
 
   public TransactionService(Environment environment, ClusterMap map, TransactionOptions options) {
     this.context = new ProtocolContext(environment, map, options);
@@ -65,6 +67,7 @@ public final class TransactionService {
             ? new Oracle(group, context, log, store)
             : new Shard(group, context, scratch, rpcClient, timestampClient, gateway, log, store);
     replicas.put(group, replica);
+    callCountsByGroup = Ints.ensureCapacity(callCountsByGroup, group + 1, 0);
     return replica;
   }
 
@@ -82,12 +85,15 @@ public final class TransactionService {
     groupsWithDataLoss.set(group, blocked);
   }
 
-  /** Adopts a newer map with the same shard count. */
+  /** Adopts a newer map. */
   public void updateMap(ClusterMap map) {
     context.map = map;
+    context.shardMap = ShardMap.of(map).withSplitsOf(context.shardMap);
+    context.deferTask(rpcClient::followSplits);
     timestampClient.updateRoute();
     rpcClient.forgetLostLeaders();
     replicas.values().forEach(GroupReplica::followMap);
+    context.runDeferredTasks();
   }
 
   /** Returns what this loop's replicas hold of unfinished transactions that involve shards. */
@@ -101,8 +107,8 @@ public final class TransactionService {
     return transactions.buildList();
   }
 
-  public void updateLeader(int shard, int leaderId, long term) {
-    rpcClient.updateLeader(shard, leaderId, term);
+  public void updateLeader(int group, int leaderId, long term) {
+    rpcClient.updateLeader(context.shardMap.getShardOfGroup(group), leaderId, term);
     context.runDeferredTasks();
   }
 
@@ -230,7 +236,7 @@ public final class TransactionService {
     BitSet shards = context.unfinishedShards;
     for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
       shards.clear(shard);
-      if (replicas.get(shard) instanceof Shard replica) {
+      if (replicas.get(context.shardMap.getGroup(shard)) instanceof Shard replica) {
         replica.finishTurn();
       }
     }

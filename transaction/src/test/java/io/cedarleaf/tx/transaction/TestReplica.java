@@ -79,7 +79,8 @@ final class TestReplica implements ReplicatedLog {
     heldLoads.clear();
   }
 
-  void writeCheckpoint() {
+  @Override
+  public void writeCheckpoint() {
     stateMachine.writeCheckpoint();
     store.writeCheckpoint(SnapshotMetadata.newBuilder().setIndex(appliedIndex).build());
   }

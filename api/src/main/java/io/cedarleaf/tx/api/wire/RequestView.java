@@ -148,7 +148,7 @@ public final class RequestView extends MessageView {
   }
 
   /** Returns the group to whose loop the request is best submitted. Any loop can serve it. */
-  public int getPreferredGroup(ShardMap shardMap) {
+  public int getPreferredShard(ShardMap shardMap) {
     try {
       return switch (bodyCase) {
         case COMMIT -> getCommit().getId().getHomeShard(shardMap);
@@ -159,8 +159,7 @@ public final class RequestView extends MessageView {
         case READ ->
             getRead().getKeys().size() == 0 ? 0 : getRead().getKeys().get(0).getShard(shardMap);
         case SCAN -> shardMap.getShard(decodeRequest().getScan().getPartition());
-        case MAINTENANCE ->
-            Math.floorMod(decodeRequest().getMaintenance().getShard(), shardMap.getShardCount());
+        case MAINTENANCE -> shardMap.getShardOfHash(decodeRequest().getMaintenance().getShard());
         case CREATE_FEED, DELETE_FEED, LIST_FEEDS, READ_FEED, ACKNOWLEDGE_FEED ->
             shardMap.getShardOfSlot(FeedRequests.getSlot(decodeRequest()));
         case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;

@@ -56,7 +56,7 @@ class BoundedParserTest {
     var view = new RequestView();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    assertThat(view.wrap(bytes, 0, bytes.length).getPreferredGroup(ShardMap.createInitial(60)))
+    assertThat(view.wrap(bytes, 0, bytes.length).getPreferredShard(ShardMap.createInitial(60)))
         .isBetween(0, 59);
     assertThatThrownBy(() -> RequestValidator.validateRequest(view))
         .isInstanceOf(InvalidRequestException.class)

@@ -58,7 +58,7 @@ class RequestViewTest {
             (byte) random.nextInt(random.nextBoolean() ? 64 : 256);
       }
       assertThat(
-              view.wrap(bytes, 1, bytes.length - 1).getPreferredGroup(ShardMap.createInitial(60)))
+              view.wrap(bytes, 1, bytes.length - 1).getPreferredShard(ShardMap.createInitial(60)))
           .isBetween(0, 59);
       Request expected;
       try {

@@ -104,8 +104,10 @@ final class ClusterConnection implements AutoCloseable {
     return broadcast(MaintenanceRequest.newBuilder().setDescribe(true));
   }
 
-  static Request createRequest(int shard, MaintenanceRequest request) {
-    return Request.newBuilder().setMaintenance(request.toBuilder().setShard(shard)).build();
+  Request createRequest(int shard, MaintenanceRequest request) {
+    return Request.newBuilder()
+        .setMaintenance(request.toBuilder().setShard(shard).setShardCount(getShardCount()))
+        .build();
   }
 
   static Response requireAccepted(String subject, Response response) {

@@ -106,7 +106,7 @@ final class PinnedSnapshot implements AutoCloseable {
   /** Lets garbage collection resume on shard. If the request fails, the pin expires by itself. */
   CompletableFuture<Response> releaseShard(int shard) {
     pinnedShards.remove(shard);
-    Request release = ClusterConnection.createRequest(shard, createPin(0).build());
+    Request release = connection.createRequest(shard, createPin(0).build());
     return connection.client.execute(
         release.toBuilder().setTimeoutMillis(RELEASE_TIMEOUT_MILLIS).build());
   }
@@ -142,7 +142,7 @@ final class PinnedSnapshot implements AutoCloseable {
   private void renewPins() {
     MaintenanceRequest pin = createPin(PIN_LIFETIME_SECONDS).build();
     for (int shard : pinnedShards) {
-      var _ = connection.client.execute(ClusterConnection.createRequest(shard, pin));
+      var _ = connection.client.execute(connection.createRequest(shard, pin));
     }
   }
 

@@ -101,7 +101,7 @@ public final class Joiner {
     if (findNodeId(map, config).isPresent()) {
       return map;
     }
-    NodeConfig.checkOption("--shards", config.shardCount(), map.getShardsCount());
+    config.checkShardCount(map);
     NodeDescriptor node =
         config.createDescriptor().toBuilder().setFoundingNonce(foundingNonce).build();
     PeerDescription answer = requestJoin.apply(address, node).join();

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.config;
 
 import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
@@ -47,7 +48,7 @@ public record NodeConfig(
     @Nullable Path securityDirectory,
     boolean insecure) {
   public static final int DEFAULT_SHARD_COUNT = 60;
-  public static final int MAX_SHARD_COUNT = 16_384;
+  public static final int MAX_SHARD_COUNT = ShardMap.MAX_SHARD_COUNT;
   private static final long MIN_STORE_MEMORY_MIB = 16;
   private static final int MAX_LOOP_COUNT = 64;
   private static final int MAX_SCRUB_MIB_PER_SECOND = 10_000;
@@ -168,7 +169,14 @@ public record NodeConfig(
     checkOption("--client-address", client.advertisedAddress(), expected.getClientAddress());
     checkOption("--zone", zone, expected.getZone());
     checkOption("--machine-id", machineId, expected.getMachineId());
-    checkOption("--shards", shardCount, map.getShardsCount());
+    checkShardCount(map);
+  }
+
+  /** A split outdates no option. */
+  public void checkShardCount(ClusterMap map) {
+    if (shardCount != null && !ShardMap.of(map).hasHadShardCount(shardCount)) {
+      checkOption("--shards", shardCount, map.getShardsCount());
+    }
   }
 
   private void checkPeers(ClusterMap map) {

@@ -214,6 +214,11 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       observer.onError(STARTING.asException());
       return;
     }
+    // journal/shard-splits.md lists what remains before splits are released.
+    if (command.hasSplitShardCount() && !Boolean.getBoolean("cedartx.unreleasedSplits")) {
+      sendOutcome(new CommandOutcome.Refused("this release cannot split shards"), observer);
+      return;
+    }
     logger.info("An operator requested: {}", command.toString().replace('\n', ' '));
     // An exception of the observer, as after a cancelled call, must not reach the event loop.
     var outcome = new CompletableFuture<CommandOutcome>();

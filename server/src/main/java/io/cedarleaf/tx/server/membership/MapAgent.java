@@ -223,7 +223,8 @@ public final class MapAgent {
   private static int countShards(ClusterMap map, int nodeId) {
     int shardCount = 0;
     for (int shard = 0; shard < map.getShardsCount(); shard++) {
-      shardCount += Sharding.getReplicaNodes(map, shard).contains(nodeId) ? 1 : 0;
+      shardCount +=
+          Sharding.getReplicaNodes(map, ShardMap.of(map).getGroup(shard)).contains(nodeId) ? 1 : 0;
     }
     return shardCount;
   }

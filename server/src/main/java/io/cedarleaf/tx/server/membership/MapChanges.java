@@ -23,6 +23,7 @@ final class MapChanges {
     var change = MapChange.newBuilder().setBaseVersion(baseVersion);
     var changed =
         ClusterMap.newBuilder().setVersion(map.getVersion()).setMoveSettings(map.getMoveSettings());
+    copySplit(map, changed);
     map.getNodesList().stream()
         .filter(node -> node.getChangedVersion() > baseVersion)
         .forEach(changed::addNodes);
@@ -49,14 +50,29 @@ final class MapChanges {
     }
     ClusterMap.Builder result =
         map.toBuilder().setVersion(changed.getVersion()).setMoveSettings(changed.getMoveSettings());
+    copySplit(changed, result);
     changed.getNodesList().forEach(node -> putNode(result, node));
     for (int index = 0; index < changed.getShardsCount(); index++) {
-      result.setShards(change.getShardNumbers(index), changed.getShards(index));
+      if (change.getShardNumbers(index) == result.getShardsCount()) {
+        result.addShards(changed.getShards(index));
+      } else {
+        result.setShards(change.getShardNumbers(index), changed.getShards(index));
+      }
     }
     if (changed.hasMetadata()) {
       result.setMetadata(changed.getMetadata());
     }
     return result.build();
+  }
+
+  private static void copySplit(ClusterMap source, ClusterMap.Builder target) {
+    target.clearSplit();
+    if (source.hasSplit()) {
+      target.setSplit(source.getSplit());
+    }
+    if (source.hasMetadataGroup()) {
+      target.setMetadataGroup(source.getMetadataGroup());
+    }
   }
 
   /** Replaces the node with the same ID, or appends the node with the next ID. */

@@ -19,9 +19,11 @@ import io.cedarleaf.tx.server.proto.MoveResult;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -62,6 +64,7 @@ final class MapController {
   private final Map<Integer, LossReport> lossReports = new TreeMap<>();
   private final Map<Long, QueuedCommand> queuedCommands = new LinkedHashMap<>();
   private final List<PendingResult> pendingResults = new ArrayList<>();
+  private final Set<Integer> activeShards = new HashSet<>();
   private @Nullable PlanInput lastPlanInput;
   private long nowTick;
   private long wholeMapTick;
@@ -104,6 +107,8 @@ final class MapController {
     } else if (message.hasMoveResult()) {
       MoveResult result = message.getMoveResult();
       moveResults.merge(result.getGroup(), result, (a, b) -> a.getEpoch() > b.getEpoch() ? a : b);
+    } else if (message.hasActiveShard()) {
+      activeShards.add(message.getActiveShard());
     } else if (message.hasLossReport()) {
       LossReport report = message.getLossReport();
       lossReports.merge(
@@ -162,6 +167,7 @@ final class MapController {
           .forEach(nodeId -> announcer.queueChanges(nodeId, change.getBaseVersion()));
       // A move waits for the nodes of its group.
       List<Integer> groups = new ArrayList<>(change.getShardNumbersList());
+      groups.replaceAll(ShardMap.of(agent.getMap())::getGroup);
       if (change.getChanged().hasMetadata()) {
         groups.add(ShardMap.of(agent.getMap()).getMetadataGroup());
       }
@@ -191,12 +197,14 @@ final class MapController {
     if (nowTick < getLivenessTimeoutTicks() / 2) {
       return editor.getMap();
     }
-    var commands = new MembershipCommands(editor, health);
+    var commands = new MembershipCommands(editor, health, spaceTracker);
     for (QueuedCommand command : queuedCommands.values()) {
       String refusal = commands.applyCommand(command.request());
       pendingResults.add(new PendingResult(command, requireNonNullElse(refusal, "")));
     }
     queuedCommands.clear();
+    SplitPlanner.advanceSplit(editor, activeShards);
+    activeShards.clear();
     SpaceConstraints space =
         spaceTracker.computeConstraints(health.liveIds(), shardsAwaitingSpaceCount > 0, nowTick);
     MoveConstraints constraints =

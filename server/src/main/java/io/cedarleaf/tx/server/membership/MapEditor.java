@@ -6,7 +6,9 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.api.proto.ShardSplit;
 import io.cedarleaf.tx.server.proto.LossReport;
+import java.util.List;
 
 /** Collects the edits that make up the next version of a map. */
 final class MapEditor {
@@ -42,7 +44,7 @@ final class MapEditor {
     map =
         group == ShardMap.of(map).getMetadataGroup()
             ? beginEdit().setMetadata(placement).build()
-            : beginEdit().setShards(group, placement).build();
+            : beginEdit().setShards(ShardMap.of(map).getShardOfGroup(group), placement).build();
   }
 
   /** Records a data loss, unless the map has it or a later one. */
@@ -64,6 +66,23 @@ final class MapEditor {
               .setCommittedIndex(report.getCommittedPosition().getIndex())
               .setCommittedTerm(report.getCommittedPosition().getTerm()));
     }
+  }
+
+  /** Appends a shard with each of these lists of voters. */
+  void addShards(List<List<Integer>> placements) {
+    ClusterMap.Builder edited = beginEdit().setMetadataGroup(ShardMap.of(map).getMetadataGroup());
+    placements.forEach(
+        nodeIds -> edited.addShardsBuilder().addAllNodeIds(nodeIds).setChangedVersion(nextVersion));
+    map = edited.build();
+  }
+
+  /** A split without pending shards has ended. */
+  void putSplit(ShardSplit split) {
+    map =
+        (split.getPendingShardsCount() == 0
+                ? beginEdit().clearSplit()
+                : beginEdit().setSplit(split))
+            .build();
   }
 
   void putSettings(MoveSettings settings) {

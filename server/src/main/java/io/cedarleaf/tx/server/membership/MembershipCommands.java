@@ -25,8 +25,10 @@ final class MembershipCommands {
 
   private final MapEditor editor;
   private final NodeHealth health;
+  private final SpaceTracker spaceTracker;
 
-  MembershipCommands(MapEditor editor, NodeHealth health) {
+  MembershipCommands(MapEditor editor, NodeHealth health, SpaceTracker spaceTracker) {
+    this.spaceTracker = spaceTracker;
     this.editor = editor;
     this.health = health;
   }
@@ -41,6 +43,8 @@ final class MembershipCommands {
       case RECOMMISSION_NODE_ID ->
           changeState(command.getRecommissionNodeId(), MemberState.ACTIVE, baseVersion);
       case MOVE_SETTINGS -> changeSettings(command.getMoveSettings());
+      case SPLIT_SHARD_COUNT ->
+          SplitPlanner.startSplit(editor, command.getSplitShardCount(), health, spaceTracker);
       case BODY_NOT_SET -> "the membership command is empty";
     };
   }

@@ -261,9 +261,10 @@ final class MovePlanner {
    */
   private void withdrawMovesNearReserve() {
     SpaceConstraints space = constraints.space();
-    for (int shard = 0;
-        shard < shardMap.getShardCount() && !space.nearReserveIds().isEmpty();
-        shard++) {
+    for (int shard = 0; shard < groupCount && !space.nearReserveIds().isEmpty(); shard++) {
+      if (!shardMap.isShard(shard)) {
+        continue;
+      }
       List<Integer> fullIds =
           listIncomingIds(shard).stream().filter(space.nearReserveIds()::get).toList();
       if (!fullIds.isEmpty()
@@ -524,17 +525,19 @@ final class MovePlanner {
 
   /** Changes preferred leaders of shards, where a follower leads at least two shards fewer. */
   private void balanceLeaders() {
-    int shardCount = shardMap.getShardCount();
+
     int[] leaderCounts = new int[nodes.size()];
-    for (int shard = 0; shard < shardCount; shard++) {
-      leaderCounts[getTargetIds(shard).getFirst()]++;
+    for (int shard = 0; shard < groupCount; shard++) {
+      leaderCounts[getTargetIds(shard).getFirst()] += shardMap.isShard(shard) ? 1 : 0;
     }
     int changeCount = 0;
-    for (int shard = 0; shard < shardCount && changeCount < MAX_LEADER_CHANGES_PER_PLAN; shard++) {
+    for (int shard = 0; shard < groupCount && changeCount < MAX_LEADER_CHANGES_PER_PLAN; shard++) {
       List<Integer> nodeIds = new ArrayList<>(getTargetIds(shard));
       int leaderId = nodeIds.getFirst();
       int followerId = Collections.min(nodeIds, Comparator.comparingInt(id -> leaderCounts[id]));
-      if (leaderCounts[leaderId] > leaderCounts[followerId] + 1 && isSettled(shard)) {
+      if (leaderCounts[leaderId] > leaderCounts[followerId] + 1
+          && shardMap.isShard(shard)
+          && isSettled(shard)) {
         leaderCounts[leaderId]--;
         leaderCounts[followerId]++;
         Collections.swap(nodeIds, 0, nodeIds.indexOf(followerId));
@@ -545,8 +548,10 @@ final class MovePlanner {
     }
   }
 
+  /** A new leader of a parent would begin its copy again. */
   private boolean isSettled(int group) {
-    return !getPlacement(group).hasMove()
+    return !shardMap.isSplitting(group)
+        && !getPlacement(group).hasMove()
         && getTargetIds(group).stream().allMatch(nodeId -> health.isUsable(nodes.get(nodeId)));
   }
 

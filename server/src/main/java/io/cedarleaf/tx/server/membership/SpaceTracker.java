@@ -76,6 +76,18 @@ final class SpaceTracker {
     return constraints;
   }
 
+  /**
+   * Returns what nodeId lacks for a second copy of half of its replicaCount shards, or at most 0.
+   */
+  long computeMissingSplitBytes(int nodeId, int replicaCount) {
+    SpaceReport report = reportsByNodeId.get(nodeId);
+    return report == null || replicaCount == 0
+        ? 0
+        : replicaCount * report.getMeanShardBytes() / 2
+            + Use.MOVE_STARTS.computeFloorBytes(report.getReserveBytes())
+            - report.getAvailableBytes();
+  }
+
   /** Returns the median of the nodes' estimates, or 0 without any. */
   private long estimateShardBytes() {
     long[] estimates =

@@ -78,6 +78,11 @@ public final class RequestDispatcher implements RequestExecutor {
             threads.stream().map(t -> new LoopQueue(t, new RequestView())).toList(), shardMap);
   }
 
+  /** Passes later requests to the loops of the shards that have their slots now. */
+  public void updateShardMap(ShardMap shardMap) {
+    currentRouting = new Routing(currentRouting.queues(), shardMap);
+  }
+
   /** Returns whether a loop gets no answer from the timestamp oracle. */
   public boolean isIsolated() {
     return currentRouting.queues().stream().anyMatch(queue -> queue.thread().isIsolated());
@@ -217,7 +222,9 @@ public final class RequestDispatcher implements RequestExecutor {
       }
       freeBytes -= chargeBytes;
       unusedBytes -= length;
-      int loopIndex = request.getPreferredGroup(routing.shardMap()) % routing.queues().size();
+      int loopIndex =
+          routing.shardMap().getGroup(request.getPreferredShard(routing.shardMap()))
+              % routing.queues().size();
       // A client whose probe waited behind its backlog would send that backlog to another node.
       boolean isProbe = request.getBodyCase() == Request.BodyCase.GET_CLUSTER_MAP;
       int batchIndex = isProbe ? batches.length - 1 : loopIndex;

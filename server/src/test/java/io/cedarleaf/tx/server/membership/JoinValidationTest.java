@@ -56,7 +56,8 @@ class JoinValidationTest {
   }
 
   private String joinNode(NodeDescriptor.Builder node) {
-    return new MembershipCommands(editor, new NodeHealth(new BitSet(), new BitSet()))
+    return new MembershipCommands(
+            editor, new NodeHealth(new BitSet(), new BitSet()), new SpaceTracker())
         .applyCommand(
             CommandRequest.newBuilder()
                 .setCommand(MembershipCommand.newBuilder().setJoin(node))

@@ -346,7 +346,7 @@ class MovePlannerTest {
   private String applyCommand(MembershipCommand.Builder command, long baseVersion) {
     var editor = new MapEditor(map);
     String refusal =
-        new MembershipCommands(editor, createHealth())
+        new MembershipCommands(editor, createHealth(), new SpaceTracker())
             .applyCommand(
                 CommandRequest.newBuilder()
                     .setCommand(command)

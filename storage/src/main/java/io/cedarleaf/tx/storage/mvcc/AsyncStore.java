@@ -99,6 +99,8 @@ final class AsyncStore {
   /** The head is being written. Guarded by itself. */
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
 
+  private final List<Consumer<WriteBatch>> writeListeners = new ArrayList<>();
+
   private Batch openBatch = new Batch(writeBatches.acquireBatch());
   private List<Runnable> readyCallbacks = new ArrayList<>();
   private boolean submitRequested;
@@ -308,12 +310,25 @@ final class AsyncStore {
     }
   }
 
-  private void submitBatch() {
+  /** listener gets the writes of all groups when their batch is submitted. */
+  void addWriteListener(Consumer<WriteBatch> listener) {
+    writeListeners.add(listener);
+  }
+
+  void removeWriteListener(Consumer<WriteBatch> listener) {
+    writeListeners.remove(listener);
+  }
+
+  /** Ends the open batch now, so that its loads and barriers see no later write. */
+  void submitBatch() {
     Batch batch = openBatch;
     if (batch.isEmpty()) {
       return;
     }
     openBatch = new Batch(writeBatches.acquireBatch());
+    for (int index = 0; index < writeListeners.size(); index++) {
+      writeListeners.get(index).accept(batch.writes);
+    }
     submittedBytes.addAndGet(batch.writes.getSizeBytes());
     synchronized (submittedBatches) {
       submittedBatches.add(batch);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.mvcc;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.SlotSet;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.Table;
@@ -51,11 +52,13 @@ final class ExpiryIndex {
         .addDelete(Table.METADATA, keys.createExpiryKey(expiresAt, key.toByteString()));
   }
 
-  void loadExpiries(int maxCount, Consumer<List<Expiry>> callback) {
+  void loadExpiries(SlotSet slots, int maxCount, Consumer<List<Expiry>> callback) {
     byte[] firstKey = keys.createExpiryKey(minExpiresAt, ByteString.EMPTY);
     minExpiresAt = Long.MAX_VALUE;
     store.loadRange(
-        view -> readExpiries(view.getCursor(Table.METADATA), firstKey, maxCount),
+        view ->
+            readExpiries(
+                SlotView.filterView(view, slots).getCursor(Table.METADATA), firstKey, maxCount),
         loaded -> {
           if (!loaded.isEmpty()) {
             minExpiresAt = Math.min(minExpiresAt, loaded.getFirst().expiresAt());

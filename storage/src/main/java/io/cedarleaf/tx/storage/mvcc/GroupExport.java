@@ -76,7 +76,7 @@ final class GroupExport implements ReplicaStore.Export {
   }
 
   /** The checksum protects the rows from their verification here until their install. */
-  private static ByteString serializeWithChecksum(RowChunk rows) {
+  static ByteString serializeWithChecksum(RowChunk rows) {
     int length = rows.getSerializedSize();
     var chunk = new UnsafeBuffer(new byte[length + Integer.BYTES]);
     ProtoBuffers.writeMessage(rows, chunk, 0);
@@ -111,6 +111,11 @@ final class GroupExport implements ReplicaStore.Export {
     return rows.getRowsList();
   }
 
+  /** row must have a lost_length. */
+  static ValueChecksum getLostChecksum(RowChunk.Row row) {
+    return new ValueChecksum(row.getLostLength(), row.getLostChecksum(), row.getLostContentHash());
+  }
+
   private void releaseSnapshot() {
     store.loadRange(
         _ -> {
@@ -130,7 +135,7 @@ final class GroupExport implements ReplicaStore.Export {
     }
   }
 
-  private static RowChunk.Row.Builder readValue(Cursor cursor) {
+  static RowChunk.Row.Builder readValue(Cursor cursor) {
     try {
       return RowChunk.Row.newBuilder().setValue(unsafeWrap(cursor.getValue()));
     } catch (LostValueException lost) {

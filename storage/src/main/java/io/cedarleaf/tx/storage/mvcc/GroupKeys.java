@@ -27,6 +27,7 @@ record GroupKeys(int group) {
   private static final int LOST_VALUE = 8 << 24;
   private static final int EXPIRY = 20 << 24;
   static final int CHANGE_ROW = 21 << 24;
+  private static final int CLEANED_MODULUS = 40 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
   /** Returns the lower bound of the group's rows in every table. */
@@ -40,6 +41,59 @@ record GroupKeys(int group) {
 
   byte[] createCheckpointKey() {
     return allocateKey(CHECKPOINT, 0).array();
+  }
+
+  /** Its value is the modulus of the slots outside which this replica has deleted all rows. */
+  byte[] createCleanedModulusKey() {
+    return allocateKey(CLEANED_MODULUS, 0).array();
+  }
+
+  /** Returns the slot to which a row belongs, or NO_SLOT if both halves of a split need it. */
+  static int getSlot(Table table, byte[] key) {
+    ByteBuffer buffer = ByteBuffer.wrap(key);
+    int slotMask = Sharding.SLOT_COUNT - 1;
+    int timedOffset = Table.PREFIX_BYTES + Long.BYTES;
+    return switch (table) {
+      case DATA -> buffer.getInt(Integer.BYTES) & slotMask;
+      case FINAL_RECORDS -> getIdSlot(buffer, Integer.BYTES);
+      case METADATA ->
+          switch (getType(key)) {
+            case EXPIRY -> buffer.getInt(timedOffset) & slotMask;
+            case ABORT_INDEX -> getIdSlot(buffer, timedOffset);
+            default -> Sharding.NO_SLOT;
+          };
+    };
+  }
+
+  /** A flush may delete a final record's key that is shorter than any row's. */
+  private static int getIdSlot(ByteBuffer key, int offset) {
+    return key.capacity() < offset + ID_BYTES
+        ? 0
+        : Sharding.getSlot(key.getLong(offset), key.getLong(offset + Long.BYTES));
+  }
+
+  /** Returns false for the rows that a new shard gets in another way, or keeps for itself. */
+  static boolean isCopied(Table table, byte[] key) {
+    return table != Table.METADATA
+        || switch (getType(key)) {
+          case CHECKPOINT, STATE_ROW, FINAL_RECORD_FILTER, LOST_VALUE, CLEANED_MODULUS -> false;
+          default -> true;
+        };
+  }
+
+  /** Returns whether the value of a row is a GarbageList. */
+  static boolean isGarbageList(Table table, byte[] key) {
+    return table == Table.METADATA
+        && (getType(key) == GARBAGE_LIST || getType(key) == TOMBSTONE_LIST);
+  }
+
+  /** Returns the key that a row of any group has in this one. */
+  byte[] adoptKey(ByteString key) {
+    return ByteBuffer.wrap(key.toByteArray()).putInt(group).array();
+  }
+
+  private static int getType(byte[] metadataKey) {
+    return metadataKey[Integer.BYTES] << 24;
   }
 
   byte[] createFilterKey() {
@@ -103,7 +157,7 @@ record GroupKeys(int group) {
 
   /** Returns whether all replicas have this metadata row after a checkpoint at the same index. */
   static boolean isReplicated(byte[] metadataKey) {
-    int type = metadataKey[Integer.BYTES] << 24;
+    int type = getType(metadataKey);
     return type == STATE_ROW
         || type == EXPIRY
         || type == STAGED_STEP

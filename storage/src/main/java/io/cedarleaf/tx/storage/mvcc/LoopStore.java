@@ -75,9 +75,10 @@ public final class LoopStore implements AutoCloseable {
   /** Returns the store of group. Use one instance per group at a time. */
   public ReplicaStore openReplica(int group) {
     var replica = new VersionedStore(group, store, environment, indexBudget, valueCache);
-    ReplicaStore previous = replicasByGroup.put(group, replica);
+    VersionedStore previous = replicasByGroup.put(group, replica);
     if (previous != null) {
       previous.invalidateHeads();
+      previous.stopMovedRowDeleter();
     }
     return replica;
   }

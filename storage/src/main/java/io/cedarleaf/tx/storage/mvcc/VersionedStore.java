@@ -12,6 +12,7 @@ import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.LostValues;
+import io.cedarleaf.tx.api.SlotSet;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
@@ -39,7 +40,6 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.LostValueException;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.mvcc.AsyncStore.Query;
 import io.cedarleaf.tx.storage.mvcc.RecordReader.RangeProgress;
@@ -101,6 +101,10 @@ final class VersionedStore implements ReplicaStore {
   /** A load uses the value at its start, since a range can end while the load runs. */
   private PendingRanges pendingRanges = PendingRanges.NONE;
 
+  /** ALL until the shard has handed over some of its slots. */
+  private SlotSet ownedSlots = SlotSet.ALL;
+
+  private @Nullable MovedRowDeleter movedRowDeleter;
   private boolean hasInstalledLostValue;
   private boolean filterLoaded;
   private boolean filterChanged;
@@ -161,7 +165,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void loadExpiries(int maxCount, Consumer<List<Expiry>> callback) {
-    expiries.loadExpiries(maxCount, trackLoad(callback));
+    expiries.loadExpiries(ownedSlots, maxCount, trackLoad(callback));
   }
 
   /** Writes the row whose key rowKey holds. */
@@ -406,7 +410,8 @@ final class VersionedStore implements ReplicaStore {
   public void loadIndexedAborts(
       long maxTimestamp, int sizeBytes, Consumer<List<IndexedAbort>> callback) {
     loadRange(
-        view -> new MetadataReader(keys, view).readIndexedAborts(maxTimestamp, sizeBytes),
+        selectOwnedRows(
+            view -> new MetadataReader(keys, view).readIndexedAborts(maxTimestamp, sizeBytes)),
         callback);
   }
 
@@ -417,7 +422,8 @@ final class VersionedStore implements ReplicaStore {
     PendingRanges ranges = pendingRanges;
     store.loadOrdered(
         keys.createEnd(),
-        view -> new PageReader(keys, view, sizeBytes).readRecords(snapshot, ranges, cursor),
+        selectOwnedRows(
+            view -> new PageReader(keys, view, sizeBytes).readRecords(snapshot, ranges, cursor)),
         trackLoad(callback));
   }
 
@@ -425,7 +431,7 @@ final class VersionedStore implements ReplicaStore {
   public void readOutcomePage(ByteString cursor, int sizeBytes, Consumer<BackupPage> callback) {
     store.loadOrdered(
         keys.createEnd(),
-        view -> new PageReader(keys, view, sizeBytes).readOutcomes(cursor),
+        selectOwnedRows(view -> new PageReader(keys, view, sizeBytes).readOutcomes(cursor)),
         trackLoad(callback));
   }
 
@@ -579,7 +585,7 @@ final class VersionedStore implements ReplicaStore {
   public void computeDigest(SlicePosition start, long maxBytes, Consumer<SliceDigest> callback) {
     store.loadOrdered(
         keys.createEnd(),
-        view -> new SliceDigester(keys, view, maxBytes).computeDigest(start),
+        selectOwnedRows(view -> new SliceDigester(keys, view, maxBytes).computeDigest(start)),
         trackLoad(callback));
     // Ends the batch, whose snapshot would otherwise include the later writes of this loop task.
     // mutation scrub-digest-batch: delete statement
@@ -588,6 +594,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void deleteAllRows() {
+    stopMovedRowDeleter();
     collector.stop();
     collector = new GarbageCollector(keys, store, environment);
     filter = new FinalRecordFilter();
@@ -619,11 +626,7 @@ final class VersionedStore implements ReplicaStore {
       checkArgument(Ints.fromByteArray(key) == group, "chunk has a row outside group=%s", group);
       if (row.hasLostLength()) {
         hasInstalledLostValue = true;
-        BlobStore.addLostValue(
-            store.openWrites(),
-            key,
-            new ValueChecksum(
-                row.getLostLength(), row.getLostChecksum(), row.getLostContentHash()));
+        BlobStore.addLostValue(store.openWrites(), key, GroupExport.getLostChecksum(row));
       } else {
         putRow(tables[row.getTable()], key, row.getValue());
       }
@@ -644,6 +647,59 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public LostValueTable getLostValues() {
     return lostValues;
+  }
+
+  @Override
+  public void setOwnedSlots(SlotSet slots) {
+    ownedSlots = slots;
+  }
+
+  @Override
+  public void deleteMovedRows() {
+    if (movedRowDeleter == null || !movedRowDeleter.ownedSlots.equals(ownedSlots)) {
+      stopMovedRowDeleter();
+      movedRowDeleter = new MovedRowDeleter(keys, store, environment, ownedSlots);
+      movedRowDeleter.start();
+    }
+  }
+
+  void stopMovedRowDeleter() {
+    if (movedRowDeleter != null) {
+      movedRowDeleter.stop();
+      movedRowDeleter = null;
+    }
+  }
+
+  @Override
+  public RowCopy openCopy(SlotSet slots) {
+    return new SlotCopy(keys, store, slots);
+  }
+
+  @Override
+  public void readDeletions(ByteString previousRows, int sizeBytes, Consumer<ByteString> callback) {
+    store.loadOrdered(
+        keys.createEnd(),
+        view -> CopiedRows.readDeletions(view, keys, previousRows, sizeBytes),
+        trackLoad(callback));
+  }
+
+  @Override
+  public boolean verifyCopiedRows(ByteString rows) {
+    return GroupExport.removeChecksum(rows) != null;
+  }
+
+  @Override
+  public void applyCopiedRows(ByteString rows) {
+    invalidateHeads();
+    expiries.resetMinExpiresAt();
+    CopiedRows.writeRows(rows, keys, store.openWrites(), filter);
+    filterChanged = true;
+  }
+
+  /** Each replica deletes the moved rows at its own pace, so no result may depend on them. */
+  private <T> Query<T> selectOwnedRows(Query<T> query) {
+    SlotSet slots = ownedSlots;
+    return view -> query.run(SlotView.filterView(view, slots));
   }
 
   /** Tells the index where a blob is. */

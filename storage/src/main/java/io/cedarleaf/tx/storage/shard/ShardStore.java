@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * be loaded before that ends. State rows change only as part of a checkpoint, atomically with its
  * applied index.
  */
-public interface ShardStore {
+public interface ShardStore extends SplitStore {
   /**
    * The newest state of a key. A deleted key has kind ABSENT and the deletion's timestamp as its
    * version, until garbage collection makes that 0. total and unfoldedCount describe a counter; the

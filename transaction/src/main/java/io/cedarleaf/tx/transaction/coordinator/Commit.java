@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -125,6 +126,14 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
       steps.copyGroup(groupStart, buffer, call.limit());
     }
 
+    /** The waiting request starts a new commit, which groups the steps again. */
+    @Override
+    protected void onMoved() {
+      cancel();
+      request.started = false;
+      records.markUndecided(status);
+    }
+
     @Override
     protected void onReply(TransactionMessage reply) {
       replyMicros = getAgeMicros();
@@ -158,6 +167,10 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   private final StatusRecord status;
   private final CommitRequestState request;
   private final StepGroups steps;
+
+  /** The one that has grouped the steps. */
+  private final ShardMap shardMap;
+
   private final long priority;
   private final List<KeyState> homeKeys = new ArrayList<>(1);
 
@@ -221,6 +234,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     this.request = request;
     this.steps = steps;
     this.startMicros = getAgeMicros();
+    this.shardMap = leadership.context.shardMap;
     this.priority =
         request.isRerun()
             ? request.commit.priority
@@ -326,7 +340,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
       call.logIndex = 0;
       call.replyMicros = NOT_YET;
       pendingReplyCount++;
-      leadership.rpcClient.startCall(call.getShard(), call);
+      leadership.rpcClient.startCall(shardMap, call.getShard(), call);
     }
   }
 
@@ -699,7 +713,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
       if (call.isPending()) {
         leadership.rpcClient.messenger.sendCall(
             leadership.rpcClient.getLeaderId(call.getShard()),
-            call.getShard(),
+            shardMap.getGroup(call.getShard()),
             leadership.context.allocateCallId(),
             request);
       }

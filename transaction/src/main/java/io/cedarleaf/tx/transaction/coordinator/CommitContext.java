@@ -20,9 +20,8 @@ final class CommitContext {
   /** One counter numbers all attempts of this term, so that none is ever reused. */
   private long attemptSequence;
 
-  /** restoreCount is the number of restores begun, each of which replaces this object in a term. */
-  CommitContext(long restoreCount) {
-    this.attemptSequence = restoreCount << 40;
+  CommitContext(long initialSequence) {
+    this.attemptSequence = initialSequence;
   }
 
   long allocateAttemptSequence() {

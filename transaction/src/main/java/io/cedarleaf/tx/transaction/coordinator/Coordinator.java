@@ -18,6 +18,7 @@ import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.Attempts;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
@@ -62,7 +63,11 @@ public final class Coordinator {
     this.validator = validator;
     this.claims = claims;
     this.resolver = resolver;
-    this.commitContext = new CommitContext(leadership.state.maintenance.getState().getBeginCount());
+    this.commitContext =
+        new CommitContext(
+            Attempts.getInitialSequence(
+                leadership.state.splits.getSplitCount(),
+                leadership.state.maintenance.getState().getBeginCount()));
   }
 
   /** Takes over one reference to commit. */

@@ -103,11 +103,18 @@ public final class Inspection {
     pendingReplyCount = queries.size();
     queries.forEach(
         (shard, query) ->
-            leadership.rpcClient.call(
+            leadership.rpcClient.callSlots(
+                leadership.context.shardMap,
                 shard,
-                Call.newBuilder().setGetStagedSteps(query).build(),
+                Call.newBuilder().setGetStagedSteps(query)::build,
                 () -> pendingReplyCount > 0 && leadership.isActiveBefore(deadlineNanos),
-                reply -> receiveContent(steps, reply.getResponse())));
+                reply -> receiveContent(steps, reply.getResponse()),
+                this::requestResend));
+  }
+
+  private void requestResend() {
+    pendingReplyCount = 0;
+    responder.sendNotLeader(-1);
   }
 
   private void receiveContent(List<StagedStep> steps, Response content) {

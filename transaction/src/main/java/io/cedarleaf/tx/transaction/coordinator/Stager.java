@@ -99,7 +99,7 @@ public final class Stager {
     staging.transactionDeadline =
         open != null ? open.getDeadline() : computeDeadline(staging.request);
     records.startStaging(status, staging);
-    writeIntents(status, staging);
+    writeIntents(status, staging, staging.steps);
   }
 
   /** Returns null if the transaction can still take steps. */
@@ -204,11 +204,12 @@ public final class Stager {
   }
 
   /** Includes the listed steps, because earlier releases listed a step before its intent. */
-  private void writeIntents(StatusRecord status, Staging staging) {
+  private void writeIntents(StatusRecord status, Staging staging, List<StagedStep> steps) {
     Map<Integer, StageBatch.Builder> batches = new TreeMap<>();
-    for (StagedStep step : staging.steps) {
+    for (StagedStep step : steps) {
       int shard = leadership.context.getShard(step.getStep().getKey().getPartition());
       staging.shards.set(shard);
+      staging.pendingShards.set(shard);
       batches
           .computeIfAbsent(
               shard,
@@ -224,16 +225,22 @@ public final class Stager {
                   .setConditionSnapshot(Steps.getConditionSnapshot(step.getStep()))
                   .setStep(step));
     }
-    staging.pendingShards.or(staging.shards);
+
     batches.forEach(
         (shard, batch) ->
-            leadership.rpcClient.call(
+            leadership.rpcClient.callSlots(
+                leadership.context.shardMap,
                 shard,
-                Call.newBuilder().setStage(batch).build(),
+                Call.newBuilder().setStage(batch)::build,
                 () ->
                     staging.pendingShards.get(shard)
                         && leadership.isActiveBefore(staging.deadlineNanos),
-                reply -> receiveReply(status, staging, shard, reply)));
+                reply -> receiveReply(status, staging, shard, reply),
+                () -> {
+                  staging.pendingShards.clear(shard);
+                  writeIntents(
+                      status, staging, batch.getStagesList().stream().map(Stage::getStep).toList());
+                }));
   }
 
   private void receiveReply(StatusRecord status, Staging staging, int shard, Reply reply) {

@@ -18,6 +18,7 @@ import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,8 +42,8 @@ final class Admission {
   private final ShardRpcClient rpcClient;
   private final Consumer<ClientRequest> starter;
 
-  /** The writes and then the reads of each shard, and last the large requests. Created lazily. */
-  private final @Nullable CreditQueue[] queues;
+  /** The large requests, an unused element, and each shard's writes and reads. Created lazily. */
+  private @Nullable CreditQueue[] queues;
 
   /** Includes every busy queue, so that an idle tick does not visit all. */
   private final BitSet activeQueues = new BitSet();
@@ -62,7 +63,7 @@ final class Admission {
     this.context = context;
     this.rpcClient = rpcClient;
     this.starter = starter;
-    queues = new CreditQueue[2 * context.shardMap.getShardCount() + 1];
+    queues = new CreditQueue[2 * (context.shardMap.getShardCount() + 1)];
     periodEndNanos = context.getNowNanos();
     earliestDeadlineNanos = periodEndNanos;
   }
@@ -283,8 +284,8 @@ final class Admission {
   private int getQueueIndex(ClientRequest request, int index) {
     int shard = request.creditedShards[index];
     return shard == CreditQueue.ALL_SHARDS
-        ? queues.length - 1
-        : 2 * shard + (request.type == Request.BodyCase.READ ? 1 : 0);
+        ? 0
+        : 2 * (shard + 1) + (request.type == Request.BodyCase.READ ? 1 : 0);
   }
 
   private CreditQueue getQueue(ClientRequest request, int index) {
@@ -292,9 +293,12 @@ final class Admission {
   }
 
   private CreditQueue getQueue(int queueIndex) {
+    if (queueIndex >= queues.length) {
+      queues = Arrays.copyOf(queues, 2 * queueIndex);
+    }
     CreditQueue queue = queues[queueIndex];
     if (queue == null) {
-      int shard = queueIndex == queues.length - 1 ? CreditQueue.ALL_SHARDS : queueIndex / 2;
+      int shard = queueIndex == 0 ? CreditQueue.ALL_SHARDS : queueIndex / 2 - 1;
       queue = new CreditQueue(context, shard);
       queues[queueIndex] = queue;
     }

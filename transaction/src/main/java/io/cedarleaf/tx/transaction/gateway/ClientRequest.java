@@ -14,6 +14,7 @@ import io.cedarleaf.tx.storage.mvcc.LoadCharge;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
+import io.cedarleaf.tx.transaction.runtime.KeyListReader;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.Arrays;
@@ -44,7 +45,10 @@ final class ClientRequest {
   final ResponseSink sink;
 
   /** The shards that the request names. The first is the one that a forwarded request goes to. */
-  final int[] shards;
+  int[] shards;
+
+  /** The one that has chosen shards. */
+  ShardMap shardMap;
 
   /** The distinct shards whose credits the request needs. */
   final int[] creditedShards;
@@ -91,7 +95,8 @@ final class ClientRequest {
           default -> request.decodeRequest();
         };
     this.messageChecksum = body instanceof Request message ? Protos.computeChecksum(message) : 0;
-    this.shards = findShards(request, context.shardMap);
+    this.shardMap = context.shardMap;
+    this.shards = findShards(request, shardMap);
     this.sizeBytes = request.getBytes().getLength();
     boolean isPage =
         type == Request.BodyCase.SCAN
@@ -121,10 +126,10 @@ final class ClientRequest {
       return shards;
     }
     if (request.getBodyCase() != Request.BodyCase.COMMIT) {
-      return new int[] {request.getPreferredGroup(shardMap)};
+      return new int[] {request.getPreferredShard(shardMap)};
     }
     ViewList<StepView> steps = request.getCommit().getSteps();
-    int homeShard = request.getPreferredGroup(shardMap);
+    int homeShard = request.getPreferredShard(shardMap);
     int[] shards = new int[Math.max(1, steps.size())];
     int count = 0;
     shards[count++] = homeShard;
@@ -138,6 +143,24 @@ final class ClientRequest {
     }
     // The usual commit has one step on its home shard, and fills the array.
     return count == shards.length ? shards : Arrays.copyOf(shards, count);
+  }
+
+  /** Routes the request by the splits since its arrival. Its credits stay where they are. */
+  void updateShards() {
+    shardMap = context.shardMap;
+    shards = shards.clone();
+    switch (body) {
+      case EncodedCommit commit -> shards[0] = shardMap.getHomeShard(commit.idHigh, commit.idLow);
+      case EncodedRead read -> {
+        var keys = new KeyListReader();
+        keys.wrap(read);
+        for (int index = 0; keys.next(); index++) {
+          shards[index] = keys.getKey().getShard(shardMap);
+        }
+      }
+      default -> shards[0] = new RequestView().wrap(getMessage()).getPreferredShard(shardMap);
+    }
+    releaseResult();
   }
 
   /** Keeps the order. Returns shards itself if it has no duplicate. */

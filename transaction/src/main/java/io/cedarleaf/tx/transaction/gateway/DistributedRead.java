@@ -107,7 +107,7 @@ final class DistributedRead implements TimestampWaiter {
       isSnapshotStale = true;
       readAt(reply.getReply().getBlockedTimestamp() - 1);
     } else if (isRetryableExpiry(reply)) {
-      retryAtFreshSnapshot();
+      startNextAttempt(snapshot);
     } else if (reply.getType() != MessageType.READ_RESULT) {
       receiveRefusal(reply.getReply().getResponse(), firstIndex);
     } else if (merger == null && hasOneShard()) {
@@ -129,15 +129,20 @@ final class DistributedRead implements TimestampWaiter {
         && reply.getReply().getResponse().getRefusal().getCode() == RefusalCode.SNAPSHOT_EXPIRED;
   }
 
+  void retryAfterSplit() {
+    client.updateShards();
+    startNextAttempt(expiredSnapshot);
+  }
+
   /** Uses a new instance, since the next attempt may repeat a snapshot that has calls pending. */
-  private void retryAtFreshSnapshot() {
+  private void startNextAttempt(long lastExpiredSnapshot) {
     // mutation transaction-stale-retry-superseded: replace `true` with `false`
     isSuperseded = true;
     merger = null;
     client.releaseResult();
     var nextAttempt = new DistributedRead(sender, client);
-    // mutation transaction-stale-retry-limit: replace `snapshot` with `0`
-    nextAttempt.expiredSnapshot = snapshot;
+    // mutation transaction-stale-retry-limit: replace `lastExpiredSnapshot` with `0`
+    nextAttempt.expiredSnapshot = lastExpiredSnapshot;
     nextAttempt.start(sender.timestampClient);
   }
 

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.AcknowledgeFeedRequest;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -78,13 +79,13 @@ final class FeedGateway {
     pageSpans.put(part, span);
   }
 
-  List<Integer> listShards() {
-    return context.shardMap.listShardsOfSlots(1, 0);
+  static List<Integer> listShards(ClientRequest client) {
+    return client.shardMap.listShardsOfSlots(1, 0);
   }
 
   /**
    * Passes the replies of shards to callback, in that order. The first refusal ends the request, as
-   * does an {@link InvalidRequestException} of callback.
+   * does an {@link InvalidRequestException} of callback. After a split, the request starts again.
    */
   void callShards(
       ClientRequest client,
@@ -92,16 +93,18 @@ final class FeedGateway {
       FeedCall.Builder call,
       Consumer<List<FeedReply>> callback) {
     FeedCall body = call.build();
+    ShardMap shardMap = client.shardMap;
     Map<Integer, FeedReply> repliesByShard = new HashMap<>();
     for (int shard : shards) {
-      rpcClient.call(
+      rpcClient.callSlots(
+          shardMap,
           shard,
           () ->
               Call.newBuilder()
                   .setFeed(body.toBuilder().setTimeoutMillis(client.getCallTimeoutMillis()))
                   .build(),
-          client::isActive,
-          (reply, _) ->
+          () -> client.isActive() && client.shardMap.equals(shardMap),
+          reply ->
               runOrRefuse(
                   client,
                   () -> {
@@ -114,7 +117,11 @@ final class FeedGateway {
                     if (repliesByShard.size() == shards.size()) {
                       callback.accept(shards.stream().map(repliesByShard::get).toList());
                     }
-                  }));
+                  }),
+          () -> {
+            client.updateShards();
+            startRequest(client);
+          });
     }
     if (shards.isEmpty()) {
       callback.accept(List.of());
@@ -153,7 +160,7 @@ final class FeedGateway {
     // to that, or a later abort on another shard could be ordered before the start.
     callShards(
         client,
-        listShards(),
+        listShards(client),
         call.clone().setCreate(options),
         _ -> callAndListFeeds(client, call.setResolve(Empty.getDefaultInstance())));
   }
@@ -178,7 +185,7 @@ final class FeedGateway {
   private void callAndListFeeds(ClientRequest client, FeedCall.Builder call) {
     callShards(
         client,
-        listShards(),
+        listShards(client),
         call,
         replies -> client.finish(Response.newBuilder().setFeedList(mergeFeeds(replies)).build()));
   }

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.FeedPosition.SnapshotCursor;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Reads one page of a change feed. It asks the shards for their resolved timestamps, loads their
@@ -64,7 +66,8 @@ final class FeedRead {
 
   void start() {
     if (request.getPosition().isEmpty()) {
-      resolveShards(gateway.listShards(), replies -> readFrom(findAcknowledgedPosition(replies)));
+      resolveShards(
+          FeedGateway.listShards(client), replies -> readFrom(findAcknowledgedPosition(replies)));
       return;
     }
     var position =
@@ -184,25 +187,34 @@ final class FeedRead {
   }
 
   private void readSnapshot(FeedPosition position, SnapshotCursor cursor) {
-    if (cursor.shardCount() != getShardCount() || !listShards(position).contains(cursor.shard())) {
+    if (cursor.shardCount() != getShardCount()
+        || !listSnapshotShards(position).contains(cursor.shard())) {
       throw new InvalidRequestException(
           RefusalCode.FEED_EXPIRED,
           "position is within a snapshot of %d shards, but the cluster has %d; read again without a position"
               .formatted(cursor.shardCount(), getShardCount()));
     }
+    List<Integer> shards = client.shardMap.listShardsOfSlots(cursor.shardCount(), cursor.shard());
     FeedRange.Builder range =
-        createRange(position).setSizeBytes(pageBytes).setSnapshotCursor(cursor.cursor());
+        createRange(position)
+            .setSizeBytes(Math.ceilDiv(pageBytes, shards.size()))
+            .setSnapshotCursor(cursor.cursor());
     gateway.callShards(
         client,
-        List.of(cursor.shard()),
+        shards,
         createCall().setReadSnapshot(range),
         replies -> {
-          BackupPage loaded = replies.getFirst().getSnapshotPage();
-          page.addAllRecords(loaded.getRecordsList()).addAllLostKeys(loaded.getLostKeysList());
-          if (!replies.getFirst().hasSnapshotPage()) {
+          if (!replies.stream().allMatch(FeedReply::hasSnapshotPage)) {
             page.setCaughtUp(true);
             finishPage(position);
-          } else if (loaded.getCursor().isEmpty()) {
+            return;
+          }
+          BackupPage loaded =
+              PageMerger.mergePages(
+                  replies.stream().map(FeedReply::getSnapshotPage).toList(),
+                  UnaryOperator.identity());
+          page.addAllRecords(loaded.getRecordsList()).addAllLostKeys(loaded.getLostKeysList());
+          if (loaded.getCursor().isEmpty()) {
             finishPage(moveToNextShard(position, cursor.shard()));
           } else {
             finishPage(
@@ -215,7 +227,7 @@ final class FeedRead {
   /** Ends the snapshot if previousShard is the last one. */
   private FeedPosition moveToNextShard(FeedPosition position, int previousShard) {
     return position.withSnapshot(
-        listShards(position).stream()
+        listSnapshotShards(position).stream()
             .filter(shard -> shard > previousShard)
             .findFirst()
             .map(shard -> new SnapshotCursor(getShardCount(), shard, ByteString.EMPTY))
@@ -240,11 +252,17 @@ final class FeedRead {
   }
 
   private List<Integer> listShards(FeedPosition position) {
-    return gateway.context.shardMap.listShardsOfSlots(position.partCount(), position.part());
+    return client.shardMap.listShardsOfSlots(position.partCount(), position.part());
+  }
+
+  /** A snapshot follows the shards with which the cluster was created, so no split outdates it. */
+  private List<Integer> listSnapshotShards(FeedPosition position) {
+    return ShardMap.createInitial(getShardCount())
+        .listShardsOfSlots(position.partCount(), position.part());
   }
 
   private int getShardCount() {
-    return gateway.context.shardMap.getShardCount();
+    return client.shardMap.getInitialShardCount();
   }
 
   private String getClusterId() {

@@ -32,6 +32,7 @@ public final class Gateway {
   private final CommitTracer tracer;
   private final WatchTable watches;
   private final FeedGateway feeds;
+  private final MaintenanceRouter maintenance;
   private final List<ClientRequest> requests = new ArrayList<>();
   private final ClientResponse reusedResponse = new ClientResponse();
 
@@ -49,6 +50,7 @@ public final class Gateway {
     this.watches = new WatchTable(context, rpcClient, this);
     this.feeds = new FeedGateway(context, rpcClient);
     this.tracer = new CommitTracer(context);
+    this.maintenance = new MaintenanceRouter(rpcClient);
     this.admission = new Admission(context, rpcClient, this::startRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
@@ -58,10 +60,7 @@ public final class Gateway {
     try {
       RequestValidator.validateRequest(request);
       if (request.getBodyCase() == Request.BodyCase.MAINTENANCE) {
-        Limits.checkLimit(
-            "shard",
-            request.decodeRequest().getMaintenance().getShard(),
-            context.shardMap.getShardCount() - 1);
+        MaintenanceRouter.checkShard(request.decodeRequest().getMaintenance(), context.shardMap);
       }
     } catch (InvalidRequestException exception) {
       answerAtOnce(request, sink, Response.newBuilder().setRefusal(exception.toRefusal()));
@@ -107,8 +106,10 @@ public final class Gateway {
       new DistributedRead(readSender, client).start(timestampClient);
     } else if (FeedRequests.isFeedRequest(client.type)) {
       feeds.startRequest(client);
+    } else if (client.type == Request.BodyCase.MAINTENANCE) {
+      maintenance.startRequest(client);
     } else {
-      rpcClient.startCall(client.shards[0], new ForwardedCall(client));
+      rpcClient.startCall(client.shardMap, client.shards[0], new ForwardedCall(client));
     }
   }
 
@@ -237,6 +238,7 @@ public final class Gateway {
   /** Sends a request that one shard serves to that shard's leader. */
   private final class ForwardedCall extends PendingCall {
     private final ClientRequest client;
+    private boolean hasMoved;
 
     ForwardedCall(ClientRequest client) {
       this.client = client;
@@ -261,8 +263,15 @@ public final class Gateway {
       if (reply.getType() == MessageType.COMMITTED) {
         client.finishCommit(reply.getCommitTimestamp(), reply.getHotSlot());
       } else {
-        finishForwarded(client, reply.getReply().getResponse(), isInDoubt());
+        finishForwarded(client, reply.getReply().getResponse(), isInDoubt() || hasMoved);
       }
+    }
+
+    @Override
+    protected void onMoved() {
+      hasMoved = true;
+      client.updateShards();
+      rpcClient.startCall(client.shardMap, client.shards[0], this);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.gateway;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -27,6 +28,8 @@ final class ReadSender {
     final DistributedRead owner;
     final int firstIndex;
     final EncodedRead read;
+    final ShardMap shardMap;
+    final int shard;
 
     /** The next equal read that this one's call serves. */
     @Nullable ShardRead nextEqual;
@@ -35,6 +38,8 @@ final class ReadSender {
       this.owner = owner;
       this.firstIndex = firstIndex;
       this.read = read;
+      this.shardMap = owner.client.shardMap;
+      this.shard = owner.client.shards[firstIndex];
     }
 
     @Override
@@ -65,6 +70,15 @@ final class ReadSender {
       for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
         if (equal.owner.isActiveAt(read.snapshot)) {
           equal.owner.receiveReply(reply, equal.firstIndex);
+        }
+      }
+    }
+
+    @Override
+    protected void onMoved() {
+      for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
+        if (equal.owner.isActiveAt(read.snapshot)) {
+          equal.owner.retryAfterSplit();
         }
       }
     }
@@ -128,7 +142,7 @@ final class ReadSender {
     while (!unsentReads.isEmpty()) {
       ShardRead first = unsentReads.remove();
       unsentReadsByContent.remove(first.read);
-      rpcClient.startCall(first.owner.client.shards[first.firstIndex], first);
+      rpcClient.startCall(first.shardMap, first.shard, first);
     }
   }
 

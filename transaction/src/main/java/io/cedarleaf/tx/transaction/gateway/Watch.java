@@ -46,6 +46,9 @@ final class Watch {
 
   boolean isReading;
 
+  /** The shard whose writes are polled for this watch. */
+  int shard;
+
   Watch(Request original, ResponseSink sink, long arrivalNanos, long sequence) {
     this.sink = sink;
     this.sequence = sequence;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -49,6 +50,7 @@ final class WatchTable {
 
   private final class ShardWatches {
     final int shard;
+    final ShardMap shardMap = context.shardMap;
     final SetMultimap<Integer, Watch> watchesByPartitionHash = LinkedHashMultimap.create();
 
     /** The outdated watches that have no read in progress. */
@@ -67,8 +69,18 @@ final class WatchTable {
       var call =
           Call.newBuilder()
               .setPollWrites(requireNonNullElse(position, WriteNotice.getDefaultInstance()));
-      rpcClient.call(
-          shard, call.build(), () -> equals(watchesByShard.get(shard)), this::receiveNotice);
+      rpcClient.callSlots(
+          shardMap,
+          shard,
+          call::build,
+          () -> equals(watchesByShard.get(shard)),
+          this::receiveNotice,
+          this::moveWatches);
+    }
+
+    void moveWatches() {
+      watchesByShard.remove(shard);
+      watchesByPartitionHash.values().forEach(WatchTable.this::addToShard);
     }
 
     void receiveNotice(Reply reply) {
@@ -141,7 +153,7 @@ final class WatchTable {
       watch.emptyResponse = response;
       // mutation watch-write-during-read: replace condition with `false`
       if (watch.isOutdated) {
-        dueWatches.add(watch);
+        requireNonNull(watchesByShard.get(watch.shard)).dueWatches.add(watch);
       }
     }
   }
@@ -165,14 +177,19 @@ final class WatchTable {
               "a request with wait_millis needs half of the node's memory budget to be free"));
       return;
     }
+    activeWatches.add(watch);
+    addToShard(watch);
+  }
+
+  private void addToShard(Watch watch) {
     int shard = context.shardMap.getShard(watch.partition);
+    watch.shard = shard;
     ShardWatches watches = watchesByShard.get(shard);
     if (watches == null) {
       watches = new ShardWatches(shard);
       watchesByShard.put(shard, watches);
       watches.startPoll();
     }
-    activeWatches.add(watch);
     watches.watchesByPartitionHash.put(watch.partitionHash, watch);
     watches.markOutdated(watch);
   }
@@ -201,8 +218,7 @@ final class WatchTable {
     if (!activeWatches.remove(watch)) {
       return;
     }
-    ShardWatches watches =
-        requireNonNull(watchesByShard.get(context.shardMap.getShard(watch.partition)));
+    ShardWatches watches = requireNonNull(watchesByShard.get(watch.shard));
     watches.watchesByPartitionHash.remove(watch.partitionHash, watch);
     watches.dueWatches.remove(watch);
     if (watches.watchesByPartitionHash.isEmpty()) {

@@ -22,6 +22,7 @@ import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -46,8 +47,8 @@ public final class ClaimTable {
   private final IdTable<Intent> intents = new IdTable<>();
 
   // By home shard, the ends of a list of those intents in log order.
-  private final @Nullable Intent[] oldestIntents;
-  private final @Nullable Intent[] newestIntents;
+  private @Nullable Intent[] oldestIntents;
+  private @Nullable Intent[] newestIntents;
 
   public ClaimTable(Leadership leadership, KeyCache keys) {
     this.leadership = leadership;
@@ -85,7 +86,7 @@ public final class ClaimTable {
     // mutation transaction-watermark-per-home: replace statement with `Intent oldest = null; for
     // (Intent each : oldestIntents) { oldest = each != null && (oldest == null || each.logIndex <
     // oldest.logIndex) ? each : oldest; }`
-    Intent oldest = oldestIntents[homeShard];
+    Intent oldest = homeShard < oldestIntents.length ? oldestIntents[homeShard] : null;
     // A deposed leader has not seen the intents above its applied index.
     // mutation transaction-watermark-applied-index: replace `leadership.appliedIndex` with
     // `Long.MAX_VALUE`
@@ -161,7 +162,11 @@ public final class ClaimTable {
       EffectList effects,
       int sizeBytes,
       @Nullable MemoryReservation reservation) {
-    int home = leadership.context.getHomeShard(idHigh, idLow);
+    int home = leadership.context.getCoordinatorShard(idHigh, idLow, attemptSequence);
+    if (home >= oldestIntents.length) {
+      oldestIntents = Arrays.copyOf(oldestIntents, 2 * home);
+      newestIntents = Arrays.copyOf(newestIntents, 2 * home);
+    }
     long nowNanos = leadership.context.getNowNanos();
     var intent =
         new Intent(

@@ -242,7 +242,12 @@ public final class FeedHandler {
 
     private void loadValues(List<ChangeRows.Row> rows, EntryPosition end) {
       FeedRange range = call.getReadChanges();
-      var decoder = new ChangeDecoder(leadership.store, getPart(range), range.getIncludeOutcomes());
+      var decoder =
+          new ChangeDecoder(
+              leadership.store,
+              leadership.state.splits.getSlots(),
+              getPart(range),
+              range.getIncludeOutcomes());
       rows.forEach(decoder::addRow);
       Consumer<Response> completion =
           loaded -> {

@@ -3,6 +3,8 @@ package io.cedarleaf.tx.transaction.maintenance;
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.LostValues;
+import io.cedarleaf.tx.api.SlotSet;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -48,7 +50,10 @@ public final class Maintainer {
   /** Returns whether call must not run, because the shard has only part of a backup. */
   public boolean refuseIfRestoring(TransactionMessage message, Responder responder) {
     Call call = message.getCall();
-    if (!table.isRestoring() || call.hasProbe() || call.getRequest().hasMaintenance()) {
+    if (!table.isRestoring()
+        || call.hasProbe()
+        || call.hasSplit()
+        || call.getRequest().hasMaintenance()) {
       return false;
     }
     // The calls of other shards are resent until their deadlines.
@@ -65,6 +70,10 @@ public final class Maintainer {
   public void handleRequest(MaintenanceRequest request, int timeoutMillis, Responder responder) {
     long deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
     BooleanSupplier isActive = () -> leadership.isActiveBefore(deadlineNanos);
+    var slots =
+        new SlotSet(
+            Math.max(request.getShardCount(), leadership.context.shardMap.getInitialShardCount()),
+            request.getShard());
     switch (request.getBodyCase()) {
       case DESCRIBE ->
           leadership.confirmLeadership(
@@ -74,11 +83,17 @@ public final class Maintainer {
       case PIN ->
           leadership.timestampClient.fetchTimestamp(
               isActive,
-              oracleTimestamp -> pinSnapshot(request.getPin(), oracleTimestamp, responder));
-      case READ_PAGE -> readPage(request.getReadPage(), responder);
+              oracleTimestamp -> pinSnapshot(request.getPin(), slots, oracleTimestamp, responder));
+      case READ_PAGE -> readPage(request.getReadPage(), slots, responder);
       case RESTORE -> {
         RestoreRequest restore = request.getRestore();
-        if (restore.hasBeginSnapshot()) {
+        if (!slots.equals(leadership.state.splits.getSlots())) {
+          leadership.sendRefusal(
+              responder,
+              RefusalCode.INVALID_ARGUMENT,
+              "shard %d is being split; restore once the split has ended"
+                  .formatted(leadership.shard));
+        } else if (restore.hasBeginSnapshot()) {
           beginRestore(restore, responder);
         } else if (restore.hasFinish()) {
           leadership.timestampClient.fetchTimestamp(
@@ -123,8 +138,15 @@ public final class Maintainer {
         "the timestamp oracle has not passed the backup's snapshot yet");
   }
 
-  private void pinSnapshot(PinRequest request, long oracleTimestamp, Responder responder) {
-    TransactionId id = request.getPinId();
+  /** A parent also serves the slots of its pending shards, which are pinned and released alone. */
+  private TransactionId createPinKey(TransactionId pinId, SlotSet slots) {
+    int offset = slots.remainder() / leadership.context.shardMap.getInitialShardCount();
+    return TransactionIds.createId(pinId.getHigh(), pinId.getLow() + offset);
+  }
+
+  private void pinSnapshot(
+      PinRequest request, SlotSet slots, long oracleTimestamp, Responder responder) {
+    TransactionId id = createPinKey(request.getPinId(), slots);
     if (table.isRestoring()) {
       leadership.sendRefusal(responder, RefusalCode.INVALID_ARGUMENT, describeRestore());
     } else if (request.getSnapshot() > oracleTimestamp) {
@@ -139,7 +161,7 @@ public final class Maintainer {
           RefusalCode.LIMIT_EXCEEDED,
           "shard %d has reached its limit of %d pins".formatted(leadership.shard, MAX_PIN_COUNT));
     } else {
-      proposePin(request, oracleTimestamp, responder);
+      proposePin(request.toBuilder().setPinId(id).build(), oracleTimestamp, responder);
     }
   }
 
@@ -171,14 +193,14 @@ public final class Maintainer {
    * A replica that has applied the pin and holds no intent at or below its snapshot has everything
    * that will ever commit up to that snapshot. So even a deposed leader's page is correct.
    */
-  private void readPage(PageRequest request, Responder responder) {
-    Pin pin = table.pins.get(request.getPinId());
+  private void readPage(PageRequest request, SlotSet slots, Responder responder) {
+    Pin pin = table.pins.get(createPinKey(request.getPinId(), slots));
     if (pin == null) {
       refuseExpired(responder);
       return;
     }
     long snapshot = pin.getSnapshot();
-    var scope = CursorScope.ofBackup(leadership.shard, snapshot, request.getReadsOutcomes());
+    var scope = CursorScope.ofBackup(slots.remainder(), snapshot, request.getReadsOutcomes());
     // mutation cursor-page-scope: replace condition with `false`
     if (!scope.acceptsCursor(request.getCursor())) {
       leadership.sendRefusal(
@@ -197,7 +219,8 @@ public final class Maintainer {
     }
     Consumer<BackupPage> sendPage =
         leadership.guardCallback(
-            page -> {
+            loaded -> {
+              BackupPage page = selectSlots(loaded, slots);
               // mutation repair-lost-value-backup: replace `!request.getSkipsLostValues()` with
               // `false`
               if (snapshot < leadership.state.getHorizon()) {
@@ -221,6 +244,21 @@ public final class Maintainer {
     } else {
       leadership.store.readRecordPage(snapshot, position, request.getSizeBytes(), sendPage);
     }
+  }
+
+  private BackupPage selectSlots(BackupPage page, SlotSet slots) {
+    if (slots.modulus() <= leadership.state.splits.getSlots().modulus()) {
+      return page;
+    }
+    var result = BackupPage.newBuilder().setCursor(page.getCursor());
+    page.getRecordsList().stream()
+        .filter(record -> slots.containsKey(record.getKey()))
+        .forEach(result::addRecords);
+    page.getOutcomesList().stream()
+        .filter(outcome -> slots.containsId(outcome.getId()))
+        .forEach(result::addOutcomes);
+    page.getLostKeysList().stream().filter(slots::containsKey).forEach(result::addLostKeys);
+    return result.build();
   }
 
   /** An abort agrees with the data of every snapshot, so all aborts stay. */

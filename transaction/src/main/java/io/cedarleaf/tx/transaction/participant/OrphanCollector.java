@@ -64,11 +64,13 @@ final class OrphanCollector {
     // mutation transaction-orphan-round: delete `&& roundNumber == askedRoundNumber`
     idsByHome.forEach(
         (home, ids) ->
-            leadership.rpcClient.call(
+            leadership.rpcClient.callSlots(
+                leadership.context.shardMap,
                 home,
-                Call.newBuilder().setFindOrphanedIntents(ids).build(),
+                Call.newBuilder().setFindOrphanedIntents(ids)::build,
                 () -> leadership.isActive() && roundNumber == askedRoundNumber,
-                this::dropOrphanedIntents));
+                this::dropOrphanedIntents,
+                /* moveCallback= */ () -> {}));
   }
 
   private void dropOrphanedIntents(Reply reply) {

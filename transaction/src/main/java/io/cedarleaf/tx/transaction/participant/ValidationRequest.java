@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import io.cedarleaf.tx.transaction.runtime.Attempts;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -69,8 +70,6 @@ public final class ValidationRequest {
 
   /** Returns a positive number if this request's attempt is later, and 0 if it is the same. */
   int compareAttempt(long term, long sequence) {
-    return attemptTerm != term
-        ? Long.compare(attemptTerm, term)
-        : Long.compare(attemptSequence, sequence);
+    return Attempts.compareAttempts(attemptTerm, attemptSequence, term, sequence);
   }
 }

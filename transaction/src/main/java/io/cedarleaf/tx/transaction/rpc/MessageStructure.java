@@ -102,7 +102,8 @@ public final class MessageStructure {
   private static void checkHeader(TransactionMessage message, ShardMap shardMap) {
     int group = message.getGroup();
     int metadataGroup = shardMap.getMetadataGroup();
-    boolean isShard = shardMap.isShard(group);
+    // The sender may know of a split that this loop's map lacks.
+    boolean isShard = group >= 0 && group <= ShardMap.MAX_SHARD_COUNT && group != metadataGroup;
     boolean isCall = message.getCallerLoopIndex() >= 0;
     boolean isValid =
         switch (message.getType()) {
@@ -159,6 +160,10 @@ public final class MessageStructure {
                   && call.getStage().getStagesList().stream()
                       .allMatch(stage -> isOperation(stage.getStep().getStep().getOperation()));
           case FEED -> isFeedCall(call.getFeed());
+          case SPLIT ->
+              call.getSplit().hasBeginCopy()
+                  || call.getSplit().hasChunk()
+                  || call.getSplit().hasActivate();
           case BODY_NOT_SET -> false;
           default -> true;
         };

@@ -58,22 +58,30 @@ public final class Messenger {
 
   /** Sends call once, to the loop that owns group on nodeId. */
   public void sendCall(int nodeId, int group, long callId, Call call) {
-    sendCall(nodeId, group, callId, /* term= */ 0, /* sendNumber= */ (short) 0, call);
+    sendCall(
+        nodeId,
+        group,
+        callId,
+        /* term= */ 0,
+        /* sendNumber= */ (short) 0,
+        /* splitCount= */ 0,
+        call);
   }
 
   /** term is the one in which the caller expects nodeId to lead, or 0. */
-  void sendCall(int nodeId, int group, long callId, long term, short sendNumber, Call call) {
+  void sendCall(
+      int nodeId, int group, long callId, long term, short sendNumber, int splitCount, Call call) {
     if (isLocalCall(nodeId, group)) {
       context.deferTask(
           () -> {
             writeCallHeader(localHeader, group, callId, MessageType.CALL);
-            header.term(term).load(sendNumber);
+            header.term(term).load(sendNumber).splitCount(splitCount);
             localReceiver.accept(localMessage.wrapLocal(localHeader, call));
           });
     } else {
       MutableDirectBuffer buffer =
           reserveCall(nodeId, group, callId, MessageType.CALL, call.getSerializedSize(), false);
-      header.term(term).load(sendNumber);
+      header.term(term).load(sendNumber).splitCount(splitCount);
       ProtoBuffers.writeMessage(call, buffer, TransactionMessage.BODY_OFFSET);
     }
   }
@@ -84,6 +92,7 @@ public final class Messenger {
       long callId,
       long term,
       short sendNumber,
+      int splitCount,
       EncodedCommit commit,
       int timeoutMillis) {
     if (isLocalCall(nodeId, group)) {
@@ -91,7 +100,7 @@ public final class Messenger {
       context.deferTask(
           () -> {
             writeCallHeader(localHeader, group, callId, MessageType.COMMIT);
-            header.term(term).load(sendNumber);
+            header.term(term).load(sendNumber).splitCount(splitCount);
             writeCommitCall(localHeader, commit, timeoutMillis);
             localReceiver.accept(localMessage.wrapLocal(localHeader, commit));
             commit.release();
@@ -101,7 +110,7 @@ public final class Messenger {
       int bodyLength = CommitCallEncoder.BLOCK_LENGTH + steps.capacity();
       MutableDirectBuffer buffer =
           reserveCall(nodeId, group, callId, MessageType.COMMIT, bodyLength, /* isLazy= */ false);
-      header.term(term).load(sendNumber);
+      header.term(term).load(sendNumber).splitCount(splitCount);
       writeCommitCall(buffer, commit, timeoutMillis);
       buffer.putBytes(commitCall.limit(), steps, 0, steps.capacity());
     }
@@ -137,6 +146,11 @@ public final class Messenger {
     MutableDirectBuffer buffer = environment.reserveMessage(nodeId, group, length, isLazy);
     writeCallHeader(buffer, group, callId, type);
     return buffer;
+  }
+
+  /** Completes the header of the call that reserveCall has just returned. */
+  void writeSplitCount(int splitCount) {
+    header.splitCount(splitCount);
   }
 
   void sendReply(Responder responder, Reply reply) {
@@ -175,7 +189,8 @@ public final class Messenger {
         .lossVersion(context.map.getLossVersion())
         .callerLoopIndex((short) environment.getLoopIndex())
         .messageType(type)
-        .load((short) 0);
+        .load((short) 0)
+        .splitCount(0);
   }
 
   private void writeReplyHeader(MutableDirectBuffer buffer, Responder responder, MessageType type) {
@@ -187,6 +202,7 @@ public final class Messenger {
         .lossVersion(context.map.getLossVersion())
         .callerLoopIndex((short) NO_LOOP)
         .messageType(type)
-        .load((short) context.congestion.getLoad());
+        .load((short) context.congestion.getLoad())
+        .splitCount(0);
   }
 }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import org.agrona.MutableDirectBuffer;
@@ -26,6 +27,12 @@ public abstract class PendingCall {
   int sentBytes;
   int timeoutCount;
   boolean inDoubt;
+
+  /** Whether the shard was chosen for a slot, when it had splitCount. */
+  boolean followsSlots;
+
+  int splitCount;
+
   private byte sendCount;
 
   /** When a reply is expected at the latest. Resends do not change it. */
@@ -39,6 +46,14 @@ public abstract class PendingCall {
 
   /** Receives the first reply of a leader, which is valid during this method only. */
   protected abstract void onReply(TransactionMessage reply);
+
+  /**
+   * Replaces onReply if a split may have moved the slots for which the shard was chosen. The loop's
+   * ShardMap then has that split, and an earlier send may have been executed.
+   */
+  protected void onMoved() {
+    throw new VerifyException("a call for slots has no handler for their move");
+  }
 
   /** Returns the memory that is reserved for a holder which waits for this call. */
   protected long getHeldBytes() {
@@ -62,9 +77,12 @@ public abstract class PendingCall {
   /** Returns the buffer in which to encode the body, at {@link TransactionMessage#BODY_OFFSET}. */
   protected final MutableDirectBuffer reserveCall(MessageType type, int bodyLength) {
     sentBytes = bodyLength;
-    return requireNonNull(route)
-        .messenger
-        .reserveCall(targetNodeId, route.shard, callId, type, bodyLength, /* isLazy= */ false);
+    Messenger messenger = requireNonNull(route).messenger;
+    MutableDirectBuffer buffer =
+        messenger.reserveCall(
+            targetNodeId, route.group, callId, type, bodyLength, /* isLazy= */ false);
+    messenger.writeSplitCount(splitCount);
+    return buffer;
   }
 
   protected final void sendCommit(EncodedCommit commit, int timeoutMillis) {
@@ -73,10 +91,11 @@ public abstract class PendingCall {
         .messenger
         .sendCommit(
             targetNodeId,
-            route.shard,
+            route.group,
             callId,
             route.term,
             allocateSendNumber(),
+            splitCount,
             commit,
             timeoutMillis);
   }
@@ -85,7 +104,8 @@ public abstract class PendingCall {
     sentBytes = call.getSerializedSize();
     requireNonNull(route)
         .messenger
-        .sendCall(targetNodeId, route.shard, callId, route.term, allocateSendNumber(), call);
+        .sendCall(
+            targetNodeId, route.group, callId, route.term, allocateSendNumber(), splitCount, call);
   }
 
   /** A number that repeats costs at most a redirect. */

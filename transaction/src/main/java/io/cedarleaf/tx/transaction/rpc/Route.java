@@ -11,6 +11,7 @@ final class Route {
   private static final long MIN_OUTAGE_NANOS = 2_000_000_000;
 
   final int shard;
+  final int group;
   final Messenger messenger;
   int leaderId;
 
@@ -19,6 +20,9 @@ final class Route {
 
   /** Cleared when leaderId refuses a call; new calls then wait for a probe. */
   boolean serving = true;
+
+  /** The split count to which the pending calls have been adjusted. */
+  int splitCount;
 
   long nextProbeNanos;
 
@@ -43,8 +47,9 @@ final class Route {
   private @Nullable PendingCall newestCall;
   int callCount;
 
-  Route(int shard, int leaderId, Messenger messenger, long replyNanos) {
+  Route(int shard, int group, int leaderId, Messenger messenger, long replyNanos) {
     this.shard = shard;
+    this.group = group;
     this.leaderId = leaderId;
     this.messenger = messenger;
     this.leaderNanos = replyNanos;

@@ -2,8 +2,10 @@ package io.cedarleaf.tx.transaction.rpc;
 
 import static com.google.common.base.Verify.verify;
 import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -20,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers calls to shard leaders, at least once. It follows redirects, probes a shard's replicas
@@ -57,8 +60,14 @@ public final class ShardRpcClient {
     private final Supplier<Call> call;
     private final BooleanSupplier isActive;
     private final Callback callback;
+    private final @Nullable Runnable moveCallback;
 
-    ProtobufCall(Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
+    ProtobufCall(
+        Supplier<Call> call,
+        BooleanSupplier isActive,
+        Callback callback,
+        @Nullable Runnable moveCallback) {
+      this.moveCallback = moveCallback;
       this.call = call;
       this.isActive = isActive;
       this.callback = callback;
@@ -77,6 +86,11 @@ public final class ShardRpcClient {
     @Override
     protected void onReply(TransactionMessage reply) {
       callback.accept(reply.getReply(), isInDoubt());
+    }
+
+    @Override
+    protected void onMoved() {
+      requireNonNull(moveCallback).run();
     }
   }
 
@@ -98,52 +112,114 @@ public final class ShardRpcClient {
     this.context = context;
     this.messenger = messenger;
     this.probeCallId = context.allocateCallId();
-    long replyNanos = context.getNowNanos() - PROBE_INTERVAL_NANOS;
-    for (int shard = 0; shard < context.shardMap.getShardCount(); shard++) {
-      int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
-      routes.add(new Route(shard, preferredLeaderId, messenger, replyNanos));
-    }
+    addRoutes(context.shardMap.getShardCount());
     forgetLostLeaders();
+  }
+
+  /** A shard that only a later map lists gets no call until a probe has found its leader. */
+  private void addRoutes(int shardCount) {
+    long replyNanos = context.getNowNanos() - PROBE_INTERVAL_NANOS;
+    for (int shard = routes.size(); shard < shardCount; shard++) {
+      int group = context.shardMap.getGroup(shard);
+      List<Integer> nodeIds = listReplicaNodes(group);
+      int leaderId = nodeIds.isEmpty() ? context.environment.getNodeId() : nodeIds.getFirst();
+      var route = new Route(shard, group, leaderId, messenger, replyNanos);
+      route.serving = !nodeIds.isEmpty();
+      route.splitCount = context.shardMap.getSplitCount(shard);
+      routes.add(route);
+    }
+  }
+
+  private Route getRoute(int shard) {
+    if (shard >= routes.size()) {
+      addRoutes(shard + 1);
+    }
+    return routes.get(shard);
+  }
+
+  private List<Integer> listReplicaNodes(int group) {
+    return context.shardMap.hasGroup(group)
+        ? Sharding.getReplicaNodes(context.map, group)
+        : List.of();
+  }
+
+  /** Routes later calls by the fact that shard has reached splitCount. */
+  public void learnSplit(int shard, int splitCount) {
+    ShardMap shardMap = context.shardMap.withSplit(shard, splitCount);
+    if (!shardMap.equals(context.shardMap)) {
+      context.shardMap = shardMap;
+      context.deferTask(this::followSplits);
+    }
+  }
+
+  /** Adjusts the pending calls to the splits in the loop's ShardMap. */
+  public void followSplits() {
+    addRoutes(context.shardMap.getShardCount());
+    for (int shard = 0; shard < context.shardMap.getShardCount(); shard++) {
+      Route route = routes.get(shard);
+      if (route.splitCount < context.shardMap.getSplitCount(shard)) {
+        route.splitCount = context.shardMap.getSplitCount(shard);
+        List<PendingCall> calls = new ArrayList<>();
+        for (PendingCall call = route.oldestCall; call != null; call = call.next) {
+          calls.add(call);
+        }
+        calls.forEach(call -> followSplit(route, call));
+      }
+    }
+  }
+
+  /** A split ends all work of the shard's leader without a reply, like a change of leader. */
+  private void followSplit(Route route, PendingCall pending) {
+    if (!route.equals(pending.route) || !pending.isActive()) {
+      return;
+    }
+    if (pending.followsSlots && pending.splitCount < route.splitCount) {
+      cancelCall(pending);
+      context.countEvent(Event.CALL_MOVED);
+      pending.onMoved();
+    } else if (!pending.followsSlots && route.serving) {
+      sendCall(route, pending);
+    }
   }
 
   /** Searches for the leader of each shard whose known one precedes a data loss in the map. */
   public void forgetLostLeaders() {
     for (Route route : routes) {
-      if (route.term < context.getLossTerm(route.shard)) {
-        route.term = context.getLossTerm(route.shard) - 1;
+      if (route.term < context.getLossTerm(route.group)) {
+        route.term = context.getLossTerm(route.group) - 1;
         route.serving = false;
       }
     }
   }
 
   public int getLeaderId(int shard) {
-    return routes.get(shard).leaderId;
+    return getRoute(shard).leaderId;
   }
 
   /** Returns the load in percent that the leader of shard has reported last. */
   public int getLoad(int shard) {
-    return routes.get(shard).load;
+    return getRoute(shard).load;
   }
 
   /** Returns whether the leader of shard has answered a call within the last durationNanos. */
   public boolean hasReplied(int shard, long durationNanos) {
-    return !context.hasPassed(routes.get(shard).replyNanos + durationNanos);
+    return !context.hasPassed(getRoute(shard).replyNanos + durationNanos);
   }
 
   /** Returns whether calls to shard have waited longer than a failover takes, without any reply. */
   public boolean isUnresponsive(int shard) {
-    return routes.get(shard).isUnresponsive();
+    return getRoute(shard).isUnresponsive();
   }
 
   /** Returns whether calls wait for shard, whose leader has not even answered a probe. */
   public boolean isSilent(int shard) {
-    return routes.get(shard).getSilenceNanos() >= SILENCE_NANOS;
+    return getRoute(shard).getSilenceNanos() >= SILENCE_NANOS;
   }
 
   /** Returns the memory of the holders that wait for shard. */
   public long sumHeldBytes(int shard) {
     long heldBytes = 0;
-    for (PendingCall call = routes.get(shard).oldestCall; call != null; call = call.next) {
+    for (PendingCall call = getRoute(shard).oldestCall; call != null; call = call.next) {
       heldBytes += call.getHeldBytes();
     }
     return heldBytes;
@@ -151,7 +227,7 @@ public final class ShardRpcClient {
 
   /** Returns whether shard is unresponsive, and too many calls wait for it. */
   public boolean hasExcessCalls(int shard) {
-    return routes.get(shard).callCount > MAX_OUTAGE_CALL_COUNT && isUnresponsive(shard);
+    return getRoute(shard).callCount > MAX_OUTAGE_CALL_COUNT && isUnresponsive(shard);
   }
 
   /** Returns whether any shard had excess calls at the last tick. */
@@ -161,12 +237,12 @@ public final class ShardRpcClient {
 
   /** Returns for how long this loop has known the leader of shard. */
   public long getLeaderAgeNanos(int shard) {
-    return context.getNowNanos() - routes.get(shard).leaderNanos;
+    return context.getNowNanos() - getRoute(shard).leaderNanos;
   }
 
   /** Requests a reply from the leader of shard, unless one is recent or a call is pending. */
   public void probeIfSilent(int shard, long durationNanos) {
-    if (routes.get(shard).oldestCall == null && !hasReplied(shard, durationNanos)) {
+    if (getRoute(shard).oldestCall == null && !hasReplied(shard, durationNanos)) {
       long deadlineNanos = context.getNowNanos() + durationNanos;
       call(shard, PROBE, () -> !context.hasPassed(deadlineNanos), _ -> {});
     }
@@ -174,7 +250,7 @@ public final class ShardRpcClient {
 
   /** Adopts an announced leader, unless a later one is known. */
   public void updateLeader(int shard, int leaderId, long term) {
-    Route route = routes.get(shard);
+    Route route = getRoute(shard);
     if (term > route.term) {
       setLeader(route, leaderId, term);
     }
@@ -183,6 +259,7 @@ public final class ShardRpcClient {
   /** Returns the known leaders that are not the preferred ones. */
   public List<LeaderHint> listMovedLeaders() {
     return routes.stream()
+        .limit(context.shardMap.getShardCount())
         .filter(route -> route.leaderId != context.map.getShards(route.shard).getNodeIds(0))
         .filter(route -> route.term > 0 && route.serving)
         .map(
@@ -202,7 +279,21 @@ public final class ShardRpcClient {
 
   /** Sends call until a leader replies or isActive turns false. call is evaluated for each send. */
   public void call(int shard, Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
-    startCall(shard, new ProtobufCall(call, isActive, callback));
+    startCall(shard, new ProtobufCall(call, isActive, callback, /* moveCallback= */ null));
+  }
+
+  /** Like call, for a shard that shardMap has chosen. See {@link PendingCall#onMoved}. */
+  public void callSlots(
+      ShardMap shardMap,
+      int shard,
+      Supplier<Call> call,
+      BooleanSupplier isActive,
+      Consumer<Reply> callback,
+      Runnable moveCallback) {
+    startCall(
+        shardMap,
+        shard,
+        new ProtobufCall(call, isActive, (reply, _) -> callback.accept(reply), moveCallback));
   }
 
   public void call(int shard, Call call, BooleanSupplier isActive, Consumer<Reply> callback) {
@@ -211,15 +302,29 @@ public final class ShardRpcClient {
 
   /** Sends pending, which must not be pending already, until a leader replies. */
   public void startCall(int shard, PendingCall pending) {
+    pending.followsSlots = false;
+    addCall(shard, pending);
+  }
+
+  /** Like the other startCall, for a shard that shardMap has chosen for the slots of the call. */
+  public void startCall(ShardMap shardMap, int shard, PendingCall pending) {
+    pending.followsSlots = true;
+    pending.splitCount = shardMap.getSplitCount(shard);
+    addCall(shard, pending);
+  }
+
+  private void addCall(int shard, PendingCall pending) {
     verify(pending.route == null, "the call to shard=%s is pending already", shard);
-    Route route = routes.get(shard);
+    Route route = getRoute(shard);
     pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos();
     pending.timeoutCount = 0;
     pending.inDoubt = false;
     assignCallId(pending);
     route.addCall(pending);
     activeShards.set(shard);
-    if (route.serving) {
+    if (pending.followsSlots && pending.splitCount < route.splitCount) {
+      context.deferTask(() -> followSplit(route, pending));
+    } else if (route.serving) {
       sendCall(route, pending);
     }
   }
@@ -244,18 +349,27 @@ public final class ShardRpcClient {
   public MutableDirectBuffer reserveOneWayCall(
       int shard, MessageType type, int bodyLength, boolean isLazy) {
     return messenger.reserveCall(
-        getLeaderId(shard), shard, context.allocateCallId(), type, bodyLength, isLazy);
+        getLeaderId(shard),
+        context.shardMap.getGroup(shard),
+        context.allocateCallId(),
+        type,
+        bodyLength,
+        isLazy);
   }
 
   public void receiveReply(int sourceNodeId, TransactionMessage reply) {
-    Route route = routes.get(reply.getGroup());
+    Route route = getRoute(context.shardMap.getShardOfGroup(reply.getGroup()));
     long callId = reply.getCallId();
     if (reply.getReply().hasNotLeader()) {
       receiveRedirect(route, sourceNodeId, reply);
       return;
     }
     // mutation loss-drop-reply: replace condition with `false`
-    if (reply.getTerm() < context.getLossTerm(route.shard)) {
+    if (reply.getTerm() < context.getLossTerm(route.group)) {
+      return;
+    }
+    if (reply.getReply().hasSplitCount()) {
+      learnSplit(route.shard, reply.getReply().getSplitCount());
       return;
     }
     PendingCall pending = callsById.remove(callId);
@@ -344,7 +458,7 @@ public final class ShardRpcClient {
     for (int shard = activeShards.nextSetBit(0);
         shard >= 0;
         shard = activeShards.nextSetBit(shard + 1)) {
-      Route route = routes.get(shard);
+      Route route = getRoute(shard);
       if (route.oldestCall == null) {
         activeShards.clear(shard);
         continue;
@@ -361,8 +475,15 @@ public final class ShardRpcClient {
       if (firstProbe
           || silenceNanos >= ELECTION_DELAY_NANOS
           || (!route.serving && leaderSearchDue)) {
-        for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
-          messenger.sendCall(nodeId, route.shard, probeCallId, PROBE);
+        for (int nodeId : listReplicaNodes(route.group)) {
+          messenger.sendCall(
+              nodeId,
+              route.group,
+              probeCallId,
+              /* term= */ 0,
+              /* sendNumber= */ (short) 0,
+              route.splitCount,
+              PROBE);
         }
       }
     }

@@ -91,6 +91,11 @@ public final class TransactionMessage {
     return header.load();
   }
 
+  /** Returns the split count that the caller has presumed for the shard. */
+  public int getSplitCount() {
+    return header.splitCount();
+  }
+
   int getCallerLoopIndex() {
     return header.callerLoopIndex();
   }

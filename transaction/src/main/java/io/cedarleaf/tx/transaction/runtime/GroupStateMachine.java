@@ -58,6 +58,11 @@ public interface GroupStateMachine {
     callback.run();
   }
 
+  /** Returns whether this is a new shard whose parent still serves its slots. */
+  default boolean isPendingShard() {
+    return false;
+  }
+
   /** Sets serving, restoring, and the intent and transaction counts. */
   void fillStatus(ReplicaStatus.Builder status);
 }

@@ -31,10 +31,11 @@ final class ProtocolContext {
   public final StepDigester digester = new StepDigester();
   public final DataLossReports dataLossReports = new DataLossReports();
 
-  /** May be stale, which delays calls but never changes a result. The shard count is fixed. */
+  /** May be stale, which delays calls but never changes a result. */
   public ClusterMap map;
 
-  public final ShardMap shardMap;
+  /** That of map, with the later splits that this loop has learned of. */
+  public ShardMap shardMap;
 
   /** The shards whose leaders have work for the end of the turn. */
   public final BitSet unfinishedShards = new BitSet();
@@ -43,6 +44,7 @@ final class ProtocolContext {
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private boolean runningDeferredTasks;
   private long nextCallId;
+  private long copyCount;
 
   public ProtocolContext(Environment environment, ClusterMap map, TransactionOptions options) {
     this.environment = environment;
@@ -91,8 +93,10 @@ final class ProtocolContext {
     return shardMap.getShard(partition);
   }
 
-  public int getHomeShard(long idHigh, long idLow) {
-    return shardMap.getHomeShard(idHigh, idLow);
+  /** Returns the shard that has made an attempt. Only it can settle that, even after a split. */
+  public int getCoordinatorShard(long idHigh, long idLow, long attemptSequence) {
+    return shardMap.getShardOfSlot(
+        Sharding.getSlot(idHigh, idLow), Attempts.getSplitCount(attemptSequence));
   }
 
   public int getHomeShard(TransactionId id) {
@@ -102,6 +106,11 @@ final class ProtocolContext {
   /** Returns the term below which a leader of group may have commits that a recovery discarded. */
   public long getLossTerm(int group) {
     return Sharding.getLossTerm(map, group);
+  }
+
+  /** Returns a number above those of the earlier copies that splits have begun on this loop. */
+  public long allocateCopyNumber() {
+    return ++copyCount;
   }
 
   public long allocateCallId() {

@@ -26,6 +26,14 @@ public interface ReplicatedLog {
   /** Returns the group's last recovery that may have lost commits, or the default instance. */
   DataLoss getLastLoss();
 
+  /** Writes the state rows as of the applied index. Not while an entry is being applied. */
+  void writeCheckpoint();
+
+  /** Returns whether a key of this replica has a lost value, which a peer may still have. */
+  default boolean hasLostValues() {
+    return false;
+  }
+
   /** Returns null unless the disk of a voter is nearly full. */
   default @Nullable DiskShortage getDiskShortage() {
     return null;

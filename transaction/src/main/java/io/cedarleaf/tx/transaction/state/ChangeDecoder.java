@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.SlotSet;
 import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
@@ -30,6 +31,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class ChangeDecoder {
   private final ShardStore store;
   private final FeedPosition part;
+
+  /** A row from before a split also has the changes of slots that the shard no longer owns. */
+  private final SlotSet ownedSlots;
+
   private final boolean includesOutcomes;
   private final EffectList effects = new EffectList();
   private final List<FeedTransaction.Builder> transactions = new ArrayList<>();
@@ -40,9 +45,11 @@ public final class ChangeDecoder {
 
   private long sizeBytes;
 
-  public ChangeDecoder(ShardStore store, FeedPosition part, boolean includesOutcomes) {
+  public ChangeDecoder(
+      ShardStore store, SlotSet ownedSlots, FeedPosition part, boolean includesOutcomes) {
     this.store = store;
     this.part = part;
+    this.ownedSlots = ownedSlots;
     this.includesOutcomes = includesOutcomes;
   }
 
@@ -56,13 +63,13 @@ public final class ChangeDecoder {
     byte kind = content.getByte(ChangeRecorder.KIND_OFFSET);
     if (includesOutcomes
         && kind != ChangeRecorder.PARTICIPANT
-        && part.containsSlot(Sharding.getSlot(position.getTransactionId()))) {
+        && includesSlot(Sharding.getSlot(position.getTransactionId()))) {
       transaction.setOutcome(decodeOutcome(content, position));
     }
     int offset = ChangeRecorder.getEffectsOffset(kind);
     effects.wrap(content, offset, content.capacity() - offset);
     while (effects.next()) {
-      if (part.containsSlot(effects.getKey().getPartitionHash() & (Sharding.SLOT_COUNT - 1))) {
+      if (includesSlot(effects.getKey().getPartitionHash() & (Sharding.SLOT_COUNT - 1))) {
         addChange(transaction, position);
       }
     }
@@ -70,6 +77,10 @@ public final class ChangeDecoder {
       transactions.add(transaction);
       sizeBytes += content.capacity();
     }
+  }
+
+  private boolean includesSlot(int slot) {
+    return part.containsSlot(slot) && ownedSlots.containsSlot(slot);
   }
 
   public List<WrittenValue> getMissingValues() {

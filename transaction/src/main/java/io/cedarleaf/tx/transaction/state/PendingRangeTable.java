@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.SlotSet;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.shard.PendingRanges;
@@ -46,6 +47,12 @@ public final class PendingRangeTable {
         ranges.ranges().stream()
             .filter(
                 range -> range.timestamp() != timestamp || !range.keys().start().equals(start)));
+  }
+
+  void retainSlots(SlotSet slots) {
+    setRanges(
+        ranges.ranges().stream()
+            .filter(range -> slots.containsHash(range.keys().start().getPartitionHash())));
   }
 
   void writeCheckpoint() {

@@ -23,6 +23,7 @@ public final class ProposalQueue {
   private long loadedBytes;
 
   private boolean sealed;
+  private boolean isHeld;
   private int takenEntryChecksum;
 
   ProposalQueue(ReplicatedLog log) {
@@ -69,6 +70,26 @@ public final class ProposalQueue {
     sealed = true;
   }
 
+  /** While held is true, no entry is taken. */
+  public void setHeld(boolean held) {
+    isHeld = held;
+    flush();
+  }
+
+  /** Makes command the last one, in place of the held ones. No taken entry may be unapplied. */
+  public void replaceHeldCommands(Command.Builder command, Proposer proposer) {
+    fullEntries.clear();
+    openEntry.clear();
+    proposers.clear();
+    propose(command, proposer);
+    isHeld = false;
+    closeQueue();
+  }
+
+  public boolean isClosed() {
+    return sealed;
+  }
+
   /** Returns whether every proposed command has been applied. */
   public boolean isEmpty() {
     return proposers.isEmpty();
@@ -91,6 +112,9 @@ public final class ProposalQueue {
 
   /** Returns the next entry, which is valid until the next call of any method, or null. */
   public @Nullable DirectBuffer takeEntry() {
+    if (isHeld) {
+      return null;
+    }
     if (fullEntries.isEmpty()) {
       return openEntry.length == 0 ? null : takeEntry(openEntry);
     }

@@ -3,6 +3,8 @@ package io.cedarleaf.tx.transaction.state;
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.SlotSet;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
@@ -43,6 +45,7 @@ public final class ShardState {
   public final PendingRangeTable pendingRanges;
   public final AbortDetailTable abortDetails;
   public final FeedTable feeds;
+  public final SplitTable splits;
   final StagedStepBuffer stagedSteps;
   final ShardStore store;
   final CommitApplier commitApplier;
@@ -62,13 +65,15 @@ public final class ShardState {
   private long lossTerm;
   private long finishCount;
 
-  public ShardState(ShardStore store, BufferPool pool, EntryApplier applier) {
+  public ShardState(
+      ShardStore store, BufferPool pool, EntryApplier applier, ShardMap shardMap, int shard) {
     this.store = store;
     this.pool = pool;
     this.applier = applier;
     this.pendingRanges = new PendingRangeTable(store);
 
     this.feeds = new FeedTable(store);
+    this.splits = new SplitTable(store, shardMap, shard, new SplitListener());
     this.changeRecorder = new ChangeRecorder(store, feeds, () -> horizon);
     this.commitApplier = new CommitApplier(store, pendingRanges, changeRecorder);
     this.validatedIntents = new IntentTable(store, pool, commitApplier);
@@ -201,6 +206,7 @@ public final class ShardState {
       }
       case EXPAND_RANGE -> commitApplier.applyExpansion(command.getExpandRange());
       case FEED -> feeds.applyCommand(command.getFeed(), Math.max(horizon, newestCommitTimestamp));
+      case SPLIT -> splits.applyCommand(command.getSplit());
       case ADOPT_LOSS -> applyLoss(command.getAdoptLoss());
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
@@ -234,7 +240,9 @@ public final class ShardState {
     // mutation condition-registration: replace `Math.min(horizon, conditionSnapshot)` with
     // `horizon`
     tombstoneHorizon = Math.max(tombstoneHorizon, Math.min(horizon, conditionSnapshot));
-    store.collectGarbage(horizon, tombstoneHorizon);
+    if (!splits.mayReplayCopy()) {
+      store.collectGarbage(horizon, tombstoneHorizon);
+    }
   }
 
   private void purgeFinalRecords(List<TransactionId> ids) {
@@ -320,6 +328,10 @@ public final class ShardState {
 
   /** isLeader keeps the newest staged steps in memory for their commits. */
   public void writeCheckpoint(boolean isLeader) {
+    splits.writeCheckpoint();
+    if (splits.isPending()) {
+      return;
+    }
     convertedRows.forEach(row -> store.deleteStateRow(row.table(), row.key()));
     convertedRows.clear();
     validatedIntents.writeCheckpoint();
@@ -347,6 +359,19 @@ public final class ShardState {
   }
 
   public void restore(List<StateRow> rows) {
+    splits.restore(rows);
+    // An activation after the checkpoint may have written its rows.
+    restoreTables(splits.isPending() ? List.of() : rows);
+  }
+
+  /** Returns whether a new shard gets row from its parent, which settles its own attempts. */
+  public static boolean isInherited(StateRow row) {
+    return row.table() != SplitTable.STATE_TABLE
+        && row.table() != UnresolvedCommits.STATE_TABLE
+        && !(row.table() == TIMESTAMP_TABLE && row.key().equals(LOSS_TERM_KEY));
+  }
+
+  private void restoreTables(List<StateRow> rows) {
     validatedIntents.restore(rows);
     unresolvedCommits.restore(rows);
     tables.forEach(table -> table.restore(rows));
@@ -379,5 +404,22 @@ public final class ShardState {
       }
     }
     return defaultTimestamp;
+  }
+
+  private final class SplitListener implements SplitTable.Listener {
+    @Override
+    public void adoptStateRows(List<StateRow> rows) {
+      rows.forEach(store::putStateRow);
+      restoreTables(rows);
+    }
+
+    /** A staged intent does not list its key, so both halves keep it until its transaction ends. */
+    @Override
+    public void retainSlots(SlotSet slots) {
+      openRecords.listIds().stream()
+          .filter(id -> !slots.containsId(id))
+          .forEach(id -> openRecords.remove(id.getHigh(), id.getLow()));
+      pendingRanges.retainSlots(slots);
+    }
   }
 }

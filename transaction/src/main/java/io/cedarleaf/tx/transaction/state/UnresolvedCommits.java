@@ -20,7 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * participant has one array in log index order, of which a watermark removes a prefix.
  */
 public final class UnresolvedCommits {
-  private static final int STATE_TABLE = 9;
+  static final int STATE_TABLE = 9;
 
   private static final int LOG_INDEX = 0;
   private static final int ID_HIGH = 1;

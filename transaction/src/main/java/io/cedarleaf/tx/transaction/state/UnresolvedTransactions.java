@@ -32,7 +32,9 @@ public final class UnresolvedTransactions {
           var transaction =
               UnresolvedTransaction.newBuilder()
                   .setId(TransactionIds.createId(intent.idHigh(), intent.idLow()))
-                  .setHomeShard(context.getHomeShard(intent.idHigh(), intent.idLow()))
+                  .setHomeShard(
+                      context.getCoordinatorShard(
+                          intent.idHigh(), intent.idLow(), intent.attemptSequence()))
                   .setParticipantShard(shard);
           while (transaction.getKeysCount() < MAX_KEY_COUNT && effects.next()) {
             transaction.addKeys(effects.getKey().decodeKey());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
@@ -109,7 +110,9 @@ class ShardStateTest {
                     return null;
                   }),
           new BufferPool(/* poisonsMemory= */ true),
-          new EntryApplier());
+          new EntryApplier(),
+          ShardMap.createInitial(1),
+          /* shard= */ 0);
   private final EntryWriter entry = new EntryWriter();
 
   @Test

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
 import io.cedarleaf.tx.storage.runtime.WorkerGroup;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers across restarts which replicas of one loop have lost data. A mark is an empty file
@@ -31,7 +33,7 @@ import java.util.stream.IntStream;
 public final class ReplicaMarks {
   /** What a replica has lost. */
   public enum Kind {
-    /** Nothing, although it is empty: its node has never run. Ends before its first start. */
+    /** Nothing, although it is empty: its node or its group is new. Ends before its first start. */
     NEW,
     /** Nothing, although it is empty: a move has added it. Ends before its first start. */
     ADDED,
@@ -172,6 +174,13 @@ public final class ReplicaMarks {
         directory.deleteFile(formatName(group, Kind.ADDED));
       }
     }
+    // So do the marks of the groups that a later map has.
+    for (String name : names) {
+      Integer group = parseGroup(name);
+      if (group != null && !ShardMap.of(map).hasGroup(group)) {
+        directory.deleteFile(name);
+      }
+    }
     markUnconfirmedMap(directory);
   }
 
@@ -212,12 +221,14 @@ public final class ReplicaMarks {
    * from newMap could not tell them from those of a wiped disk.
    */
   public void markAddedReplicas(ClusterMap newMap, Runnable storeMap) {
-    List<String> names =
-        ShardMap.of(newMap)
-            .listGroups()
-            .filter(group -> isAdded(group, context.getMap(), newMap))
-            .mapToObj(group -> formatName(group, Kind.ADDED))
-            .toList();
+    List<String> names = new ArrayList<>();
+    for (int group : ShardMap.of(newMap).listGroups().toArray()) {
+      if (isAdded(group, context.getMap(), newMap)) {
+        names.add(formatName(group, Kind.ADDED));
+      } else if (isFounded(group, context.getMap(), newMap)) {
+        names.add(formatName(group, Kind.NEW));
+      }
+    }
     if (names.isEmpty()) {
       storeMap.run();
     } else {
@@ -232,7 +243,15 @@ public final class ReplicaMarks {
   public boolean isAdded(int group, ClusterMap oldMap, ClusterMap newMap) {
     int nodeId = context.getNodeId();
     return Sharding.getPlacement(newMap, group).getMove().getAddedNodeIdsList().contains(nodeId)
-        && !Sharding.getReplicaNodes(oldMap, group).contains(nodeId)
+        && !(ShardMap.of(oldMap).hasGroup(group)
+            && Sharding.getReplicaNodes(oldMap, group).contains(nodeId))
+        && (!startedWithUnconfirmedMap || context.isCurrentSinceStart(oldMap));
+  }
+
+  /** Like isAdded, for a voter of a group that a split has created after oldMap. */
+  public boolean isFounded(int group, ClusterMap oldMap, ClusterMap newMap) {
+    return !ShardMap.of(oldMap).hasGroup(group)
+        && Sharding.getPlacement(newMap, group).getNodeIdsList().contains(context.getNodeId())
         && (!startedWithUnconfirmedMap || context.isCurrentSinceStart(oldMap));
   }
 
@@ -337,8 +356,12 @@ public final class ReplicaMarks {
   }
 
   private boolean isSiblingMark(String name) {
-    Integer group = Ints.tryParse(name.substring(0, Math.max(0, name.indexOf('.'))));
+    Integer group = parseGroup(name);
     return group != null && !context.getIdentity().ownsGroup(group);
+  }
+
+  private static @Nullable Integer parseGroup(String name) {
+    return Ints.tryParse(name.substring(0, Math.max(0, name.indexOf('.'))));
   }
 
   private static String formatName(int group, Kind kind) {

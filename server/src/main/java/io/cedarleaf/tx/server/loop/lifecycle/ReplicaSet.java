@@ -103,6 +103,9 @@ public final class ReplicaSet implements LoopComponent {
         if (context.isCurrentSinceStart(followedMap)) {
           addedGroups.add(group);
         }
+      } else if (disk.getMarks().isFounded(group, followedMap, context.getMap())) {
+        disk.getMarks().addMark(group, Kind.NEW, () -> {});
+        addedGroups.add(group);
       } else if (disk.getMarks().hasMark(group, Kind.NEW)) {
         addedGroups.add(group);
       }
@@ -261,7 +264,8 @@ public final class ReplicaSet implements LoopComponent {
   }
 
   private boolean isListed(int group) {
-    return Sharding.getReplicaNodes(context.getMap(), group).contains(context.getNodeId());
+    return context.getShardMap().hasGroup(group)
+        && Sharding.getReplicaNodes(context.getMap(), group).contains(context.getNodeId());
   }
 
   private boolean isRetainedByMove(int group) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop.placement;
 
 import io.cedarleaf.tx.api.NodeGrid;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.loop.context.LoopComponent;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
@@ -96,7 +97,7 @@ public final class LeaderAnnouncer implements LoopComponent {
   private boolean needsAnnouncement(int shard, long term) {
     ShardLeadership last = leadersByShard.get(shard);
     return last == null
-        ? context.getMap().getShards(shard).getNodeIds(0) != context.getNodeId()
+        ? Sharding.getPlacement(context.getMap(), shard).getNodeIds(0) != context.getNodeId()
         : last.getTerm() < term && last.getNodeId() != context.getNodeId();
   }
 

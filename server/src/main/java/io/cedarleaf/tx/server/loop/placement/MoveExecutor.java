@@ -76,11 +76,24 @@ public final class MoveExecutor implements LoopComponent {
       if (placement.hasMove() && raft.isLeader() && isCopied(replica, placement.getMove())) {
         sendToMetadataGroup(MembershipMessage.newBuilder().setCopiedGroup(replica.getGroup()));
       }
+      if (context.getMap().hasSplit() && raft.isLeader() && replica.isRunning()) {
+        reportActivation(replica);
+      }
       if (raft.isLeader()
           && replica.getLastLoss().getTerm()
               > Sharding.getLossTerm(context.getMap(), replica.getGroup())) {
         reportLoss(replica);
       }
+    }
+  }
+
+  private void reportActivation(ReplicaDriver replica) {
+    ShardMap shardMap = context.getShardMap();
+    int shard = shardMap.getShardOfGroup(replica.getGroup());
+    if (shardMap.isShard(replica.getGroup())
+        && shardMap.isPending(shard)
+        && !replica.isPendingShard()) {
+      sendToMetadataGroup(MembershipMessage.newBuilder().setActiveShard(shard));
     }
   }
 

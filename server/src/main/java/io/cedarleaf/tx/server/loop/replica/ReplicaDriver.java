@@ -236,6 +236,16 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         && !getVoterIds().contains(nodeId);
   }
 
+  /** Returns whether this is a new shard whose parent still serves its slots. */
+  public boolean isPendingShard() {
+    return stateMachine.isPendingShard();
+  }
+
+  @Override
+  public boolean hasLostValues() {
+    return !store.getLostValues().getKeys().isEmpty();
+  }
+
   public boolean isRecovering() {
     return raft.isRecovering();
   }
@@ -428,6 +438,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   /** Writes a checkpoint if an entry was applied since the last one. */
+  @Override
   public void writeCheckpoint() {
     if (isRunning() && raft.getAppliedIndex() > checkpointIndex) {
       stateMachine.writeCheckpoint();

@@ -1,0 +1,86 @@
+package io.cedarleaf.tx.transaction.gateway;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.key.CursorScope;
+import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends a maintenance request to the shards that have its slots. That is one shard, unless it was
+ * split after the client had counted the shards.
+ */
+record MaintenanceRouter(ShardRpcClient rpcClient) {
+  static void checkShard(MaintenanceRequest request, ShardMap shardMap) {
+    int shardCount = request.getShardCount();
+    // Such a client may have counted the shards before the split or after it.
+    if (shardCount == 0 && shardMap.getShardCount() != shardMap.getInitialShardCount()) {
+      throw InvalidRequestException.createInvalid(
+          "the cluster's shards have been split, so shard_count must be set; use the commands of release 0.8.0 or later");
+    }
+    if (shardCount != 0 && !shardMap.hasHadShardCount(shardCount)) {
+      throw new InvalidRequestException(
+          shardCount > shardMap.getShardCount()
+              ? RefusalCode.UNAVAILABLE
+              : RefusalCode.INVALID_ARGUMENT,
+          "shard_count is %d, but this node knows of %d shards"
+              .formatted(shardCount, shardMap.getShardCount()));
+    }
+    Limits.checkLimit("shard", request.getShard(), getShardCount(request, shardMap) - 1);
+  }
+
+  private static int getShardCount(MaintenanceRequest request, ShardMap shardMap) {
+    return request.getShardCount() == 0 ? shardMap.getInitialShardCount() : request.getShardCount();
+  }
+
+  void startRequest(ClientRequest client) {
+    MaintenanceRequest request = client.getMessage().getMaintenance();
+    ShardMap shardMap = client.shardMap;
+    List<Integer> shards =
+        shardMap.listShardsOfSlots(getShardCount(request, shardMap), request.getShard());
+    List<Response> responses = new ArrayList<>();
+    for (int shard : shards) {
+      rpcClient.callSlots(
+          shardMap,
+          shard,
+          () -> client.createCall().build(),
+          () -> client.isActive() && client.shardMap.equals(shardMap),
+          reply -> {
+            responses.add(reply.getResponse());
+            if (shards.size() == 1 || reply.getResponse().hasRefusal()) {
+              client.finish(reply.getResponse());
+            } else if (responses.size() == shards.size()) {
+              client.finish(mergeResponses(responses));
+            }
+          },
+          () -> {
+            client.updateShards();
+            startRequest(client);
+          });
+    }
+  }
+
+  private static Response mergeResponses(List<Response> responses) {
+    Response.Builder merged = responses.getFirst().toBuilder();
+    if (merged.hasBackupPage()) {
+      List<BackupPage> pages = responses.stream().map(Response::getBackupPage).toList();
+      return merged.setBackupPage(PageMerger.mergePages(pages, CursorScope::getPosition)).build();
+    }
+    merged
+        .getMaintenanceStateBuilder()
+        .setWritten(
+            responses.stream().anyMatch(response -> response.getMaintenanceState().getWritten()))
+        .setOutcomeHorizonMillis(
+            responses.stream()
+                .mapToLong(response -> response.getMaintenanceState().getOutcomeHorizonMillis())
+                .max()
+                .orElseThrow());
+    return merged.build();
+  }
+}

@@ -1,0 +1,306 @@
+package io.cedarleaf.tx.transaction.split;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.shard.SplitStore;
+import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.participant.Validator;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.CopyChunk;
+import io.cedarleaf.tx.transaction.proto.CopyPosition;
+import io.cedarleaf.tx.transaction.proto.SplitCommand;
+import io.cedarleaf.tx.transaction.proto.SplitState;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.ShardState;
+import io.cedarleaf.tx.transaction.state.SplitTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parent's leader: copies half of its rows to a new shard, and then hands those slots over.
+ *
+ * <p>Only the handover is in the parent's log. Until then the leader may give up at any point, and
+ * a successor begins a new copy. One load or call runs at a time.
+ */
+public final class SplitSource {
+  private static final int MAX_CHUNK_BYTES = 512 << 10;
+  private static final int MIN_SCAN_BYTES = 4 << 10;
+  private static final int MAX_FINAL_CHUNK_BYTES = 8 << 20;
+  private static final long MAX_STAGING_BYTES = 16 << 20;
+  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long RETRY_DELAY_MILLIS = 250;
+
+  /** For the drain and the freeze together. It doubles after every third cancellation. */
+  private static final long HANDOVER_TIMEOUT_MILLIS = 120;
+
+  private static final int CANCELLATIONS_PER_DOUBLING = 3;
+  private static final int MAX_DOUBLING_COUNT = 5;
+
+  /** The home of an older intent is probably down, so a drain would time out. */
+  private static final long MAX_INTENT_AGE_NANOS = MILLISECONDS.toNanos(500);
+
+  private enum Phase {
+    /** The new shard deletes any earlier copy. */
+    CLEARING,
+    COPYING,
+    /** No validation is accepted, and the intents are settled. An intent never moves. */
+    DRAINING,
+    /** No entry is proposed, so the last chunk makes the copy exact. */
+    FROZEN
+  }
+
+  private final Leadership leadership;
+  private final ProtocolContext context;
+  private final SplitTable table;
+  private final Validator validator;
+  private final BooleanSupplier hasUnappliedEntries;
+  private SplitStore.@Nullable RowCopy copy;
+  private CopyPosition position = CopyPosition.getDefaultInstance();
+  private Phase phase = Phase.CLEARING;
+  private boolean isBusy;
+  private boolean isCopyComplete;
+  private int cancellationCount;
+  private long nextStepNanos;
+  private long nextDrainNanos;
+  private long handoverDeadlineNanos;
+
+  public SplitSource(Validator validator, BooleanSupplier hasUnappliedEntries) {
+    this.validator = validator;
+    this.hasUnappliedEntries = hasUnappliedEntries;
+    leadership = validator.leadership;
+    context = leadership.context;
+    table = leadership.state.splits;
+    nextStepNanos = context.getNowNanos();
+    nextDrainNanos = nextStepNanos;
+  }
+
+  public boolean isHandingOver() {
+    return phase == Phase.DRAINING || phase == Phase.FROZEN;
+  }
+
+  /** Every leader repeats the activation, until one has recorded that it succeeded. */
+  public void activateNewShard() {
+    if (table.getState().hasHandover()) {
+      int newShard = leadership.shard + table.getSlots().modulus() / 2;
+      callShard(
+          newShard,
+          SplitCommand.newBuilder().setActivate(table.getState().getHandover()),
+          state -> {
+            if (!state.getIsPending()) {
+              leadership.proposals.propose(
+                  Command.newBuilder().setSplit(SplitCommand.newBuilder().setFinishHandover(true)),
+                  _ -> {});
+            }
+          });
+    }
+  }
+
+  /** Must be called in each tick of a serving leader, and may be called at the end of a turn. */
+  public void advanceSplit() {
+    if (!context.map.hasSplit() || leadership.proposals.isClosed()) {
+      return;
+    }
+    if (isHandingOver()) {
+      advanceHandover();
+    } else if (!isBusy && context.hasPassed(nextStepNanos)) {
+      advanceCopy();
+    }
+  }
+
+  public void closeCopy() {
+    if (copy != null) {
+      copy.close();
+      copy = null;
+    }
+    phase = Phase.CLEARING;
+    isCopyComplete = false;
+  }
+
+  private int getNewShard() {
+    return table.getSlots().getMovingHalf().remainder();
+  }
+
+  private void advanceCopy() {
+    if (copy != null && (copy.hasOverflowed() || leadership.log.hasLostValues())) {
+      closeCopy();
+    }
+    if (copy == null) {
+      // All replicas of the new shard would inherit a value that only this one has lost.
+      if (table.getState().hasHandover()
+          || leadership.state.maintenance.isRestoring()
+          || leadership.log.hasLostValues()
+          || !context.map.getSplit().getCopyingShardsList().contains(getNewShard())) {
+        return;
+      }
+      context.countEvent(Event.SPLIT_COPY_STARTED);
+      copy = leadership.store.openCopy(table.getSlots().getMovingHalf());
+      position =
+          CopyPosition.newBuilder()
+              .setTerm(leadership.term)
+              .setNumber(context.allocateCopyNumber())
+              .build();
+    }
+    if (phase == Phase.CLEARING) {
+      nextStepNanos = context.getDeadlineNanos(POLL_INTERVAL_MILLIS);
+      sendCommand(
+          SplitCommand.newBuilder().setBeginCopy(position),
+          state -> phase = state.getIsClearing() ? Phase.CLEARING : Phase.COPYING);
+      return;
+    }
+    if (isCopyComplete && canDrain()) {
+      phase = Phase.DRAINING;
+      int doublingCount =
+          Math.min(cancellationCount / CANCELLATIONS_PER_DOUBLING, MAX_DOUBLING_COUNT);
+      handoverDeadlineNanos = context.getDeadlineNanos(HANDOVER_TIMEOUT_MILLIS << doublingCount);
+      // Leaves few staged steps and garbage lists to the last chunk.
+      leadership.log.writeCheckpoint();
+      leadership.requestTurnEnd();
+    }
+    copyChunk();
+  }
+
+  private boolean canDrain() {
+    ShardState state = leadership.state;
+    return context.hasPassed(nextDrainNanos)
+        && state.openRecords.getMemoryBytes() + state.stagedIntents.getMemoryBytes()
+            < MAX_STAGING_BYTES
+        && validator.claims.findOldIntents(MAX_INTENT_AGE_NANOS).isEmpty();
+  }
+
+  private void copyChunk() {
+    isBusy = true;
+    long startNanos = context.getNowNanos();
+    int scanBytes =
+        Math.clamp(context.options.batchKeyCount() * 512L, MIN_SCAN_BYTES, MAX_CHUNK_BYTES);
+    requireNonNull(copy)
+        .readChunk(
+            MAX_CHUNK_BYTES,
+            scanBytes,
+            leadership.guardCallback(
+                chunk -> {
+                  long bytesPerSecond = context.map.getMoveSettings().getBytesPerSecond();
+                  nextStepNanos =
+                      startNanos
+                          + (bytesPerSecond == 0
+                              ? 0
+                              : SECONDS.toNanos(chunk.rows().size()) / bytesPerSecond);
+                  if (chunk.isComplete() && isCopyComplete) {
+                    nextStepNanos += MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS);
+                  }
+                  sendChunk(chunk, List.of(), () -> {});
+                }));
+  }
+
+  private void advanceHandover() {
+    if (context.hasPassed(handoverDeadlineNanos)) {
+      cancelHandover();
+      return;
+    }
+    leadership.requestTurnEnd();
+    if (phase == Phase.DRAINING) {
+      List<Intent> intents = validator.claims.findOldIntents(0);
+      intents.forEach(
+          intent -> validator.settler.settleForWriter(intent, /* writerIsOlder= */ true));
+      if (intents.isEmpty() && !isBusy) {
+        phase = Phase.FROZEN;
+        leadership.proposals.setHeld(true);
+      }
+    }
+    if (phase == Phase.FROZEN && !isBusy && !hasUnappliedEntries.getAsBoolean()) {
+      copyFinalChunk();
+    }
+  }
+
+  private void copyFinalChunk() {
+    isBusy = true;
+    leadership.log.writeCheckpoint();
+    leadership.store.loadStateRows(
+        row -> Optional.of(row).filter(ShardState::isInherited),
+        leadership.guardCallback(
+            stateRows ->
+                requireNonNull(copy)
+                    .readChunk(
+                        MAX_FINAL_CHUNK_BYTES,
+                        /* scanBytes= */ 0,
+                        leadership.guardCallback(
+                            chunk -> sendChunk(chunk, stateRows, this::finishFreeze)))));
+  }
+
+  /** No other freeze begins while a chunk is unanswered, so the answer is for the present one. */
+  private void finishFreeze() {
+    if (phase != Phase.FROZEN) {
+      return;
+    }
+    if (isCopyComplete && !requireNonNull(copy).hasOverflowed()) {
+      // The held commands end with this leader object, as they would with its term.
+      leadership.proposals.replaceHeldCommands(
+          Command.newBuilder().setSplit(SplitCommand.newBuilder().setHandOver(position)),
+          _ -> context.countEvent(Event.SPLIT_HANDED_OVER));
+    } else {
+      cancelHandover();
+    }
+  }
+
+  private void cancelHandover() {
+    context.countEvent(Event.SPLIT_HANDOVER_CANCELLED);
+    cancellationCount++;
+    phase = Phase.COPYING;
+    nextDrainNanos = context.getDeadlineNanos(RETRY_DELAY_MILLIS);
+    leadership.proposals.setHeld(false);
+  }
+
+  private void sendChunk(SplitStore.Chunk chunk, List<StateRow> stateRows, Runnable callback) {
+    position = position.toBuilder().setChunkCount(position.getChunkCount() + 1).build();
+    isCopyComplete = chunk.isComplete();
+    CopyChunk.Builder body = CopyChunk.newBuilder().setPosition(position).setRows(chunk.rows());
+    stateRows.forEach(
+        row ->
+            body.addStateRowsBuilder()
+                .setTable(row.table())
+                .setKey(row.key())
+                .setValue(row.value()));
+    sendCommand(
+        SplitCommand.newBuilder().setChunk(body),
+        _ -> {
+          callback.run();
+          leadership.requestTurnEnd();
+        });
+  }
+
+  /** Runs callback if the new shard has reached position, and otherwise abandons the copy. */
+  private void sendCommand(SplitCommand.Builder command, Consumer<SplitState> callback) {
+    isBusy = true;
+    callShard(
+        getNewShard(),
+        command,
+        state -> {
+          isBusy = false;
+          if (state.getPosition().equals(position)) {
+            callback.accept(state);
+            return;
+          }
+          if (isHandingOver()) {
+            cancelHandover();
+          }
+          closeCopy();
+          nextStepNanos = context.getDeadlineNanos(RETRY_DELAY_MILLIS);
+        });
+  }
+
+  private void callShard(int shard, SplitCommand.Builder command, Consumer<SplitState> callback) {
+    leadership.rpcClient.call(
+        shard,
+        Call.newBuilder().setSplit(command).build(),
+        leadership::isActive,
+        reply -> callback.accept(reply.getSplitState()));
+  }
+}

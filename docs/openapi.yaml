@@ -355,6 +355,7 @@ components:
               stage: {enum: [queue, admission, forward, forward_and_home, lookup, earlier_attempts, timestamp, validation, home, replication]}
               node: {type: integer}
               shard: {type: integer}
+              replica: {type: integer}
               micros: {type: integer}
         message: {type: string}
     ReadResult:

@@ -37,6 +37,13 @@ export function signalNode(nodeId: number, signal: NodeJS.Signals): void {
   process.kill(Number.parseInt(readFileSync(`${directory}/node-${nodeId}.pid`, "utf8")), signal);
 }
 
+/** Returns the JSON of the status command, whose exit code is 1 in an outage. */
+export async function getStatusText(): Promise<string> {
+  return runCedartx("status", "--json", `--endpoints=${getAddress(1)}`).catch(
+    (error: unknown) => (error as { stdout: string }).stdout,
+  );
+}
+
 export async function restartNodes(): Promise<void> {
   await runCedartx("cluster", "start", `--data-directory=${directory}`);
 }

@@ -1,27 +1,24 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium, type Browser, type Page } from "playwright-core";
+import { isDeepStrictEqual } from "node:util";
+import type { Page } from "playwright-core";
 import { AbortedError, generateId } from "../clients/typescript/src/index.js";
 import {
   createClient,
   createKey,
   fetchText,
   getAddress,
+  getStatusText,
   readToken,
   restartNodes,
   signalNode,
+  waitUntil,
 } from "./cluster.js";
-import { runCommand } from "./commands.js";
+import { launchBrowser, submitToken, waitForText } from "./browser.js";
 
 const MARKUP_KEY = '<img src="x" onerror="document.title=1"><b>bold</b>';
-const BROWSER_ARGUMENTS = [
-  "--disable-gpu",
-  "--disable-quic",
-  "--disable-background-networking",
-  "--disable-component-update",
-  "--disable-sync",
-];
+const LONG_KEY_PREFIX = "x".repeat(300);
 
 /** Sends commits, conflicts and reads of MARKUP_KEY until signal aborts. */
 async function generateLoad(signal: AbortSignal): Promise<void> {
@@ -30,9 +27,12 @@ async function generateLoad(signal: AbortSignal): Promise<void> {
     await Promise.all(
       [
         client.commit(generateId(), [{ op: "add", partition: MARKUP_KEY, delta: 1 }]),
-        client.read([{ partition: MARKUP_KEY }]),
+        client.read([
+          { partition: MARKUP_KEY },
+          ...["a", "b"].map((suffix) => ({ partition: LONG_KEY_PREFIX + suffix })),
+        ]),
         client.commit(generateId(), [
-          { op: "put", ...createKey(), value: "", expected_version: "2" },
+          { op: "put", partition: "stale", value: "", expected_version: "2" },
         ]),
       ].map((request) =>
         request.catch((error: unknown) => {
@@ -56,19 +56,11 @@ async function generateFailingCommits(nodeId: number, signal: AbortSignal): Prom
   }
 }
 
-async function launchBrowser(): Promise<Browser> {
-  const executablePath =
-    process.env.CHROMIUM ?? (await runCommand("sh", "-c", "command -v chromium")).trim();
-  return chromium.launch({ executablePath, args: BROWSER_ARGUMENTS });
-}
-
-async function waitForText(page: Page, selector: string, hasText: RegExp | string): Promise<void> {
-  await page.locator(selector, { hasText }).first().waitFor();
-}
-
-async function submitToken(page: Page, token: string): Promise<void> {
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Show status" }).click();
+async function waitForSameProblems(page: Page): Promise<void> {
+  await waitUntil("the page has the problems of the status command", async () => {
+    const { problems } = JSON.parse(await getStatusText()) as { problems: string[] };
+    return isDeepStrictEqual(await page.locator("#problems li").allTextContents(), problems);
+  });
 }
 
 test("the status page follows a cluster under load through a node's failure", async (context) => {
@@ -86,7 +78,8 @@ test("the status page follows a cluster under load through a node's failure", as
   const problems: string[] = [];
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => {
-    if (!/401|403|ERR_CONNECTION/.test(message.text())) problems.push(message.text());
+    if (!/401|403|ERR_CONNECTION|ERR_EMPTY_RESPONSE/.test(message.text()))
+      problems.push(message.text());
   });
   const requestedHosts = new Set<string>();
   page.on("request", (request) => requestedHosts.add(new URL(request.url()).host));
@@ -105,7 +98,7 @@ test("the status page follows a cluster under load through a node's failure", as
   await waitForText(page, "#health", "lacks the right to read");
   await submitToken(page, readToken("reader"));
 
-  await waitForText(page, "#health", "12 of 12 shards have a leader. All nodes are up.");
+  await waitForText(page, "#health", "12 of 12 shards are serving. No problems found.");
   await waitForText(page, "#totals div", /^Commits\/s[1-9]/);
   await waitForText(page, "#totals div", /^Commit p99 \(ms\)\d/);
   await waitForText(page, ".u-series", /^conflict[1-9]/);
@@ -114,82 +107,84 @@ test("the status page follows a cluster under load through a node's failure", as
   assert.equal(await page.locator("#charts canvas").count(), 6);
   assert.equal(await page.locator("#shards .healthy").count(), 13);
 
+  const readHotKey = (hasText: string) =>
+    page.locator("#hot-keys tr", { hasText }).locator("td").allTextContents();
+  await waitForText(page, "#hot-keys tbody tr:first-child", MARKUP_KEY);
+  await waitForText(page, "#hot-keys td", "stale");
+  // After the item: the shard, its leader, the attempts and the committed writes.
+  assert.match(
+    (await readHotKey("stale")).slice(2, 6).join(" "),
+    /^\d+ [0-2–] [\d.]*[1-9][\d.]* 0$/,
+  );
+  const longKey = page.locator("#hot-keys td", { hasText: `${LONG_KEY_PREFIX}b` });
+  assert.ok(await longKey.evaluate((cell) => cell.scrollWidth <= cell.clientWidth));
+  await longKey.selectText();
+  for (let refreshCount = 0; refreshCount < 3; refreshCount++)
+    await page.waitForResponse("**/status.json");
+  assert.equal(await page.evaluate(() => getSelection()?.toString().trim()), `${LONG_KEY_PREFIX}b`);
+
   signalNode(2, "SIGKILL");
-  await waitForText(page, "#health.degraded", "12 of 12 shards have a leader. Node 2 is down.");
+  await waitForText(page, "#health.degraded", "12 of 12 shards are serving. 2 of 3 nodes are up.");
+  await waitForText(page, "#problems li", /^Node 2 .* Restart it/);
+  await waitForSameProblems(page);
   await page.getByRole("button", { name: "oracle" }).click();
   await waitForText(page, "#replicas caption", "the oracle");
-  await waitForText(page, "#replicas tr", /^2down/);
+  await waitForText(page, "#replicas tr", /^2no answer/);
   assert.equal(await page.locator("#shards button", { hasText: "node 2" }).count(), 0);
 
   loadController.abort();
   await load;
   signalNode(0, "SIGKILL");
+  await waitForText(page, "#health.failed", "The cluster serves no transactions.");
   await waitForText(
     page,
-    "#health.failed",
-    "0 of 12 shards have a leader. The timestamp oracle has no leader.",
+    "#problems li",
+    "A majority of the replicas is down. Restart nodes [0, 2]",
   );
+  await waitForSameProblems(page);
   const outageController = new AbortController();
   const failingLoad = generateFailingCommits(1, outageController.signal);
   await waitForText(page, "#health.failed", "100% of the requests fail.").finally(() => {
     outageController.abort();
   });
   await failingLoad;
-  signalNode(1, "SIGKILL");
-  await waitForText(page, "#health.failed", "No data from this node");
+  signalNode(1, "SIGSTOP");
+  // Unlike the message of a failed request, this one has no cause.
+  await waitForText(page, "#health.failed", /^This node does not answer\.$/).finally(() => {
+    signalNode(1, "SIGKILL");
+  });
+  await waitForText(page, "#health.failed", "This node does not answer: ");
+  await waitForText(page, "#age:visible", /The figures below are [1-9]\d* s old/);
+  const filter = await page.locator("main").evaluate((main) => getComputedStyle(main).filter);
+  assert.equal(filter, "grayscale(1)");
+  const link = page.getByRole("link", { name: getAddress(0) });
+  assert.equal(await link.getAttribute("href"), `https://${getAddress(0)}/status/`);
   await restartNodes();
-  await waitForText(page, "#health.healthy", "All nodes are up.");
+  await waitForText(page, "#health.healthy", "No problems found.");
+  assert.ok(await page.locator("#age").isHidden());
 
   assert.deepEqual(problems, []);
   assert.deepEqual([...requestedHosts], [getAddress(1)]);
 });
 
-interface NodeReport {
-  responseCount: number;
-  failedResponseCount: number;
-  status: {
-    diskSpace: string;
-    replicas: { silentIds: number[]; damage: string; diskBlocked: boolean }[];
-  };
-}
-
-test("the status page is green only while the cluster serves", async (context) => {
+test("the status page is red while most requests fail, although all shards serve", async (context) => {
   const browser = await launchBrowser();
   context.after(() => browser.close());
   const page = await browser.newPage({ ignoreHTTPSErrors: true });
-  let editedNodeCount = 1;
-  let editReport: (node: NodeReport) => void = () => undefined;
+  let failureCount = 0;
   await page.route("**/status.json", async (route) => {
-    const report = JSON.parse(await fetchText(1, "/status.json")) as { nodes: NodeReport[] };
-    report.nodes.slice(0, editedNodeCount).forEach(editReport);
+    const report = JSON.parse(await fetchText(1, "/status.json")) as { nodes: object[] };
+    failureCount += 1_000_000;
+    for (const node of report.nodes)
+      Object.assign(node, { responseCount: failureCount, failedResponseCount: failureCount });
     await route.fulfill({ json: report });
   });
   await page.goto(`https://${getAddress(1)}/`);
-  await waitForText(page, "#health.healthy", "All nodes are up.");
 
-  let failureCount = 0;
-  editReport = (node) =>
-    (node.responseCount = node.failedResponseCount = failureCount += 1_000_000);
-  await waitForText(page, "#health.failed", "100% of the requests fail.");
-  editReport = (node) => (node.status.diskSpace = "DISK_SPACE_LOW");
-  await waitForText(page, "#health.degraded", "Node 0 is nearly full.");
-  editReport = (node) => {
-    for (const replica of node.status.replicas) replica.silentIds = [1, 2];
-  };
-  await waitForText(page, "#health.degraded", "Node 0 is partitioned.");
-  editReport = (node) => {
-    for (const replica of node.status.replicas) replica.damage = "wrong checksum";
-  };
-  await waitForText(page, "#health.degraded", "Node 0 is damaged.");
-  editedNodeCount = 2;
-  editReport = (node) => {
-    for (const replica of node.status.replicas) replica.diskBlocked = true;
-  };
-  await waitForText(page, "#health.failed", "Node 0 is blocked on its disk.");
-
+  await waitForText(
+    page,
+    "#health.failed",
+    "12 of 12 shards are serving. 100% of the requests fail.",
+  );
   await page.unrouteAll({ behavior: "wait" });
-  await page.route("**/status.json", (route) => route.abort());
-  await waitForText(page, "#health.failed", "No data from this node");
-  const filter = await page.locator("main").evaluate((main) => getComputedStyle(main).filter);
-  assert.equal(filter, "grayscale(1)");
 });

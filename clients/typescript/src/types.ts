@@ -145,6 +145,8 @@ export interface TraceStage {
   stage: string;
   node?: number;
   shard?: number;
+  /** The node whose write completed the majority. */
+  replica?: number;
   micros: number;
 }
 

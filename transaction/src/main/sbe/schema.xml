@@ -257,6 +257,7 @@
     <field name="watermark" id="3" type="int64" description="The caller's intents up to this log index are resolved."/>
     <field name="flags" id="4" type="ValidatedFlags"/>
     <field name="hotSlot" id="9" type="int32" description="As in cedartx.v1.Response, or -1."/>
+    <field name="awaitedNodeId" id="30" type="int32" description="For traces: the replica whose write completed the majority, or -1."/>
   </sbe:message>
 
   <sbe:message name="SettleCall" id="38">

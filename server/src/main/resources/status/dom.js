@@ -8,27 +8,50 @@ export function createElement(tagName, className = "", ...children) {
   return element;
 }
 
+/** Leaves unchanged text alone, because any assignment would clear a selection in it. */
+export function setText(element, text) {
+  if (element.textContent !== String(text)) element.textContent = text;
+}
+
+/** Gives parent one child for each of items. It keeps the child of an ID, and so its selection. */
+export function renderChildren(parent, items, getId, createChild, updateChild) {
+  const oldChildren = new Map([...parent.children].map((child) => [child.dataset.id, child]));
+  const selection = getSelection();
+  const children = items.map((item) => {
+    const id = String(getId(item));
+    const child = oldChildren.get(id) ?? createChild(item);
+    oldChildren.delete(id);
+    child.dataset.id = id;
+    updateChild(child, item);
+    return child;
+  });
+  oldChildren.forEach((child) => child.remove());
+  for (const [index, child] of children.entries()) {
+    // A move also clears a selection, so the others move around a selected child.
+    if (child.isConnected && selection.containsNode(child, true)) {
+      while (parent.children[index] !== child) parent.append(parent.children[index]);
+    } else if (parent.children[index] !== child) {
+      parent.insertBefore(child, parent.children[index] ?? null);
+    }
+  }
+}
+
 /** Each column has a title, a getText(row), and optionally a className or a getClassName(row). */
-export function renderTable(table, columns, rows) {
-  const createCell = ({ className, getClassName, getText }, row) => {
-    const text = getText(row) ?? MISSING;
-    const cell = createElement("td", getClassName?.(row) ?? className, text);
-    if (className === "key") cell.title = text;
-    return cell;
-  };
-  const titles = columns.map(({ title, className }) =>
-    createElement("th", className === "number" ? className : "", title),
-  );
-  table.replaceChildren(
-    createElement("thead", "", createElement("tr", "", ...titles)),
-    createElement(
-      "tbody",
-      "",
-      ...rows.map((row) =>
-        createElement("tr", "", ...columns.map((column) => createCell(column, row))),
-      ),
-    ),
-  );
+export function renderTable(table, columns, rows, getId) {
+  if (!table.tHead) {
+    const titles = columns.map(({ title, className }) =>
+      createElement("th", className === "number" ? className : "", title),
+    );
+    table.createTHead().append(createElement("tr", "", ...titles));
+    table.createTBody();
+  }
+  const createRow = () => createElement("tr", "", ...columns.map(() => createElement("td")));
+  renderChildren(table.tBodies[0], rows, getId, createRow, ({ cells }, row) => {
+    for (const [index, { className = "", getClassName, getText }] of columns.entries()) {
+      cells[index].className = getClassName?.(row) ?? className;
+      setText(cells[index], getText(row) ?? MISSING);
+    }
+  });
 }
 
 export function formatNumber(value) {

@@ -1,11 +1,14 @@
-import { showProblem, showReport } from "./view.js";
+import { showAge, showProblem, showReport } from "./view.js";
 
-const POLL_INTERVAL_MILLIS = 2000;
-const REQUEST_TIMEOUT_MILLIS = 10_000;
+const POLL_INTERVAL_MILLIS = 1000;
+const REQUEST_TIMEOUT_MILLIS = 20_000;
+/** A node answers within its report's timeout, which this extends for the network. */
+const REPLY_MARGIN_MILLIS = 1000;
 
 const form = document.getElementById("token-form");
 // The token lives only in this variable.
 let headers = {};
+let overdueMillis = REQUEST_TIMEOUT_MILLIS;
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -16,6 +19,7 @@ form.addEventListener("submit", (event) => {
 });
 
 async function pollReport() {
+  const overdueTimer = setTimeout(showProblem, overdueMillis, "This node does not answer.");
   try {
     const response = await fetch("../status.json", {
       headers,
@@ -27,10 +31,13 @@ async function pollReport() {
     }
     const body = await response.json();
     if (!response.ok) showProblem(`${body.error}: ${body.message}`);
-    else if (body.map.shards.length === 0) showProblem("This node has not joined a cluster yet.");
+    else if (!body.diagnosis) showProblem("This node has not joined a cluster yet.");
     else showReport(body);
+    if (response.ok) overdueMillis = body.timeoutMillis + REPLY_MARGIN_MILLIS;
   } catch (error) {
-    showProblem(`No data from this node: ${error.message}. Retrying; every node serves this page.`);
+    showProblem(`This node does not answer: ${error.message}.`);
+  } finally {
+    clearTimeout(overdueTimer);
   }
   setTimeout(pollReport, POLL_INTERVAL_MILLIS);
 }
@@ -46,4 +53,5 @@ function requestToken(refusalReason) {
   form.hidden = false;
 }
 
+setInterval(showAge, POLL_INTERVAL_MILLIS);
 pollReport();

@@ -5,109 +5,43 @@ const ABORT_PREFIX = "aborted_";
 const sumValues = (values) => values.reduce((sum, value) => sum + Number(value), 0);
 const findMaximum = (values) => values.reduce((max, value) => Math.max(max, Number(value)), 0);
 
-/** Returns the nodes, the Raft groups (the oracle last) and the intents of one report. */
-export function summarizeCluster(report) {
-  const reports = new Map(report.nodes.map((node) => [node.status.nodeId, node]));
-  const placements = [...report.map.shards, report.map.metadata];
-  const groups = placements.map((placement, index) => summarizeGroup(placement, index, reports));
-  const replicas = groups.flatMap((group) => group.replicas);
-  const leaders = groups.flatMap((group) => (group.leader ? [group.leader.status] : []));
+/** Joins the diagnosis of a report with its figures. The last of the groups is the oracle. */
+export function summarizeCluster({ diagnosis, map, nodes }) {
+  const reports = new Map(nodes.map((node) => [node.status.nodeId, node]));
+  const groups = [
+    ...diagnosis.shards.map((group, shard) => summarizeGroup(group, String(shard), reports)),
+    summarizeGroup(diagnosis.oracle, "oracle", reports),
+  ];
+  const leaders = groups.flatMap((group) => group.leaderStatus ?? []);
   return {
     groups,
-    nodes: report.map.nodes
-      .filter((node) => node.state !== "DECOMMISSIONED")
-      .map((node) =>
-        summarizeNode(
-          node,
-          reports.get(node.nodeId),
-          replicas.filter((replica) => replica.nodeId === node.nodeId),
-        ),
-      ),
-    maxLag: findMaximum(replicas.map((replica) => replica.lag ?? 0)),
+    nodes: map.nodes
+      .map((node) => ({
+        ...node,
+        ...diagnosis.nodes[node.nodeId],
+        disk: reports.get(node.nodeId)?.disk,
+      }))
+      .filter((node) => node.state !== "decommissioned"),
+    maxLag: findMaximum(diagnosis.nodes.map((node) => node.maxLag)),
     validatedIntentCount: sumValues(leaders.map((leader) => leader.validatedIntentCount)),
     stagedIntentCount: sumValues(leaders.map((leader) => leader.stagedIntentCount)),
     oldestIntentAgeMillis: findMaximum(leaders.map((leader) => leader.oldestIntentAgeMillis)),
   };
 }
 
-function summarizeGroup(placement, index, reports) {
-  const replicas = [...placement.nodeIds, ...(placement.move?.addedNodeIds ?? [])].map(
-    (nodeId) => ({
-      nodeId,
-      status: reports.get(nodeId)?.status.replicas.find((replica) => replica.group === index),
-    }),
-  );
-  // A leader that was cut off may not have noticed yet that a later term has begun.
-  const [leader] = replicas
-    .filter((replica) => replica.status?.serving)
-    .sort((left, right) => Number(BigInt(right.status.term) - BigInt(left.status.term)));
-  const commitIndex = findMaximum(replicas.map((replica) => replica.status?.commitIndex ?? 0));
-  for (const replica of replicas) {
-    if (!replica.status) {
-      replica.role = reports.has(replica.nodeId) ? "starting" : "down";
-    } else {
-      replica.role = findRole(replica, leader);
-      replica.lag = commitIndex - replica.status.appliedIndex;
-    }
-  }
-  const complete = replicas.every((replica) => ["leader", "follower"].includes(replica.role));
-  const failed = !leader || needsBlockedDisk(leader, replicas);
-  return {
-    index,
-    replicas,
-    leader,
-    health: failed ? "failed" : complete ? "healthy" : "degraded",
-  };
-}
-
-function needsBlockedDisk(leader, replicas) {
-  const { voterIds, silentIds, diskBlocked } = leader.status;
-  const voters = replicas.filter((replica) => voterIds.includes(replica.nodeId));
-  const hasBlockedWrites = (status) => status?.diskBlocked && !status.onlyLoadsBlocked;
-  const availableCount = voters.filter(
-    ({ nodeId, status }) =>
-      !hasBlockedWrites(status) && !status?.recovering && !silentIds.includes(nodeId),
-  ).length;
-  return (
-    diskBlocked ||
-    (voters.some((voter) => hasBlockedWrites(voter.status)) &&
-      availableCount <= voterIds.length / 2)
-  );
-}
-
-function findRole(replica, leader) {
-  const { status } = replica;
-  if (status.recovering && replica !== leader) return "recovering";
-  if (status.lost || status.damage || status.quarantined) return "damaged";
-  if (replica === leader) return "leader";
-  if (status.diskBlocked) return "blocked";
-  const silent =
-    leader?.status.silentIds.includes(replica.nodeId) || status.silentIds.includes(leader?.nodeId);
-  return silent ? "partitioned" : "follower";
-}
-
-function summarizeNode(descriptor, report, replicas) {
-  const countRole = (role) => replicas.filter((replica) => replica.role === role).length;
-  let state = "up";
-  if (!report) state = "down";
-  else if (replicas.length > 0 && report.status.replicas.length === 0) state = "starting";
-  else if (replicas.some((replica) => replica.status?.diskBlocked)) state = "blocked on its disk";
-  else if (countRole("recovering") > 0) state = "recovering";
-  else if (countRole("damaged") > 0) state = "damaged";
-  else if (countRole("partitioned") > 0) state = "partitioned";
-  else if (report.status.diskSpace === "DISK_SPACE_EXHAUSTED") state = "full";
-  else if (report.status.diskSpace === "DISK_SPACE_LOW") state = "nearly full";
-  else if (descriptor.state === "DECOMMISSIONING") state = "decommissioning";
-  else if (report.status.draining) state = "draining";
-  else if (report.status.slowness) state = "slow";
-  return {
-    ...descriptor,
-    state,
-    disk: report?.disk,
-    replicaCount: replicas.length,
-    leaderCount: countRole("leader"),
-    maxLag: report && findMaximum(replicas.map((replica) => replica.lag ?? 0)),
-  };
+function summarizeGroup({ group, leaderId, acceptsRequests, roles }, name, reports) {
+  const findStatus = (nodeId) =>
+    reports.get(nodeId)?.status.replicas.find((replica) => replica.group === group);
+  const leaderStatus = findStatus(leaderId);
+  const replicas = Object.entries(roles).map(([nodeId, role]) => {
+    const status = findStatus(Number(nodeId));
+    const lag =
+      status && leaderStatus && Math.max(0, leaderStatus.commitIndex - status.appliedIndex);
+    return { nodeId, role, status, lag };
+  });
+  const isComplete = replicas.every(({ role }) => role === "leader" || role === "follower");
+  const health = !acceptsRequests ? "failed" : isComplete ? "healthy" : "degraded";
+  return { name, leaderId, leaderStatus, replicas, health };
 }
 
 /** Returns the rates per second between two reports, over the processes that are in both. */
@@ -169,13 +103,22 @@ function estimateQuantileMillis(quantile, buckets, boundsSeconds) {
 /** Merges the nodes' samples by key, and returns the hottest keys first. */
 export function mergeHotKeys(report) {
   const rows = new Map();
-  for (const { key, access, rate } of report.nodes.flatMap((node) => node.hotKeys)) {
+  for (const { key, shard, access, rate } of report.nodes.flatMap((node) => node.hotKeys)) {
     const identity = JSON.stringify([key.partition, key.item]);
-    const row = rows.get(identity) ?? { ...key, READ: 0, WRITE: 0, CONFLICT: 0 };
+    const row = rows.get(identity) ?? {
+      ...key,
+      identity,
+      shard,
+      leaderId: report.diagnosis.shards[shard].leaderId,
+      READ: 0,
+      WRITE: 0,
+      WRITE_ATTEMPT: 0,
+      CONFLICT: 0,
+    };
     row[access] += rate;
     rows.set(identity, row);
   }
   return [...rows.values()].sort(
-    (left, right) => right.READ + right.WRITE - left.READ - left.WRITE,
+    (left, right) => right.READ + right.WRITE_ATTEMPT - left.READ - left.WRITE_ATTEMPT,
   );
 }

@@ -1,10 +1,17 @@
 import { Chart } from "./chart.js";
-import { createElement, formatBytes, formatNumber, renderTable } from "./dom.js";
+import {
+  createElement,
+  formatBytes,
+  formatNumber,
+  renderChildren,
+  renderTable,
+  setText,
+} from "./dom.js";
 import { computeRates, mergeHotKeys, summarizeCluster } from "./model.js";
 
 const MAX_HOT_KEY_COUNT = 10;
 const LATENCY_TITLE = "Latency in ms";
-const MAX_NAMED_NODE_COUNT = 5;
+const MAX_LINK_COUNT = 5;
 const DEGRADED_FAILURE_THRESHOLD = 0.01;
 const OUTAGE_FAILURE_THRESHOLD = 0.5;
 
@@ -43,9 +50,12 @@ const REPLICA_COLUMNS = [
 const HOT_KEY_COLUMNS = [
   { title: "Partition", className: "key", getText: (key) => key.partition },
   { title: "Item", className: "key", getText: (key) => key.item },
-  createNumberColumn("Writes/s", (key) => Math.round(key.WRITE)),
-  createNumberColumn("Reads/s", (key) => Math.round(key.READ)),
-  createNumberColumn("Conflicts/s", (key) => Math.round(key.CONFLICT)),
+  { title: "Shard", className: "number", getText: (key) => key.shard },
+  { title: "Leader", className: "number", getText: (key) => key.leaderId },
+  createNumberColumn("Write attempts/s", (key) => key.WRITE_ATTEMPT),
+  createNumberColumn("Committed writes/s", (key) => key.WRITE),
+  createNumberColumn("Reads/s", (key) => key.READ),
+  createNumberColumn("Conflicts/s", (key) => key.CONFLICT),
 ];
 
 const seenAbortReasons = new Set();
@@ -77,14 +87,26 @@ function selectFailures(rates, seenNames) {
 
 let charts;
 let previousReport;
+let lastReportMillis;
 let groups = [];
-let selectedGroupIndex = 0;
+let selectedGroupName = "0";
 
 export function showProblem(text) {
   showHealth("failed", text);
+  findElement("problems").replaceChildren();
   document.querySelector("main").className = "stale";
+  findElement("other-nodes").hidden = findElement("links").children.length === 0;
+  if (previousReport) charts?.forEach(({ chart }) => chart.addGap());
   previousReport = undefined;
-  charts?.forEach(({ chart }) => chart.addGap());
+  showAge();
+}
+
+/** Says how old the figures are while they are not being updated. */
+export function showAge() {
+  const element = findElement("age");
+  element.hidden = previousReport !== undefined || lastReportMillis === undefined;
+  const seconds = Math.round((Date.now() - lastReportMillis) / 1000);
+  if (!element.hidden) setText(element, `The figures below are ${seconds} s old.`);
 }
 
 export function showReport(report) {
@@ -93,54 +115,74 @@ export function showReport(report) {
   const cluster = summarizeCluster(report);
   const rates = previousReport && computeRates(previousReport, report);
   previousReport = report;
+  lastReportMillis = Date.now();
+  showAge();
   groups = cluster.groups;
   const time = new Date(Number(report.timeMillis));
-  findElement("cluster").textContent =
-    `Cluster ${report.map.clusterId} at ${time.toLocaleTimeString("en-GB")}`;
-  renderHealth(cluster, rates?.failedFraction ?? 0);
+  setText(findElement("cluster"), `Cluster ${report.map.clusterId}`);
+  setText(findElement("time"), `from node ${report.nodeId} at ${time.toLocaleTimeString("en-GB")}`);
+  renderHealth(report.diagnosis, cluster.nodes, rates?.failedFraction ?? 0);
+  renderLinks(cluster.nodes, report.nodeId);
   renderTotals(cluster, rates);
   charts ??= Object.entries(CHART_SERIES).map(([title, getSeries]) => ({
     chart: new Chart(findElement("charts"), title, title === LATENCY_TITLE),
     getSeries,
   }));
   charts.forEach(({ chart, getSeries }) => chart.addPoint(time / 1000, getSeries(cluster, rates)));
-  renderTable(findElement("nodes"), NODE_COLUMNS, cluster.nodes);
+  renderTable(findElement("nodes"), NODE_COLUMNS, cluster.nodes, (node) => node.nodeId);
   renderGroups();
-  renderTable(
-    findElement("hot-keys"),
-    HOT_KEY_COLUMNS,
-    mergeHotKeys(report).slice(0, MAX_HOT_KEY_COUNT),
+  const hotKeys = mergeHotKeys(report).slice(0, MAX_HOT_KEY_COUNT);
+  renderTable(findElement("hot-keys"), HOT_KEY_COLUMNS, hotKeys, (key) => key.identity);
+}
+
+function showHealth(className, text) {
+  findElement("health").className = className;
+  setText(findElement("health"), text);
+}
+
+function describeService({ shards, oracle }, nodes) {
+  const servingCount = shards.filter((shard) => shard.acceptsRequests).length;
+  if (oracle.acceptsRequests && servingCount > 0)
+    return `${servingCount} of ${shards.length} shards are serving.`;
+  return nodes.some((node) => node.state === "unreachable")
+    ? "This node serves no transactions, and cannot tell whether others do."
+    : "The cluster serves no transactions.";
+}
+
+function renderHealth(diagnosis, nodes, failedFraction) {
+  const { serving, problems } = diagnosis;
+  const isFailing = failedFraction >= DEGRADED_FAILURE_THRESHOLD;
+  const affectedCount = nodes.filter((node) => node.state !== "up").length;
+  const sentences = [describeService(diagnosis, nodes)];
+  if (affectedCount > 0)
+    sentences.push(`${nodes.length - affectedCount} of ${nodes.length} nodes are up.`);
+  if (isFailing) sentences.push(`${Math.round(100 * failedFraction)}% of the requests fail.`);
+  const text = sentences.join(" ");
+  if (!serving || failedFraction >= OUTAGE_FAILURE_THRESHOLD) showHealth("failed", text);
+  else if (sentences.length > 1 || problems.length > 0) showHealth("degraded", text);
+  else showHealth("healthy", `${text} No problems found.`);
+  renderChildren(
+    findElement("problems"),
+    [...new Set(problems)],
+    String,
+    () => createElement("li"),
+    setText,
   );
 }
 
-function showHealth(className, textContent) {
-  const element = findElement("health");
-  // A screen reader announces every assignment.
-  if (element.textContent !== textContent) Object.assign(element, { className, textContent });
-}
-
-function renderHealth(cluster, failedFraction) {
-  const shardCount = groups.length - 1;
-  const servingCount = groups.slice(0, -1).filter((group) => group.leader).length;
-  const affectedNodes = cluster.nodes.filter((node) => node.state !== "up");
-  const restoring = groups.some((group) => group.leader?.status.restoring);
-  const failing = failedFraction >= DEGRADED_FAILURE_THRESHOLD;
-  const sentences = [
-    `${servingCount} of ${shardCount} shards have a leader.`,
-    ...(groups.at(-1).leader ? [] : ["The timestamp oracle has no leader."]),
-    ...(restoring ? ["A restore has not finished, so data requests are refused."] : []),
-    ...(affectedNodes.length > MAX_NAMED_NODE_COUNT
-      ? [`${affectedNodes.length} nodes are not up.`]
-      : affectedNodes.map((node) => `Node ${node.nodeId} is ${node.state}.`)),
-    ...(failing ? [`${Math.round(100 * failedFraction)}% of the requests fail.`] : []),
-  ];
-  const failed =
-    restoring ||
-    failedFraction >= OUTAGE_FAILURE_THRESHOLD ||
-    groups.some((group) => group.health === "failed");
-  if (failed) showHealth("failed", sentences.join(" "));
-  else if (affectedNodes.length > 0 || failing) showHealth("degraded", sentences.join(" "));
-  else showHealth("healthy", `${sentences[0]} All nodes are up.`);
+/** Prepares the links before they are needed, because this node may not answer then. */
+function renderLinks(nodes, ownNodeId) {
+  const otherNodes = nodes
+    .filter((node) => node.nodeId !== ownNodeId)
+    .sort((left, right) => (right.state === "up") - (left.state === "up"))
+    .slice(0, MAX_LINK_COUNT);
+  const createLink = ({ clientAddress }) =>
+    Object.assign(createElement("a"), { href: `${location.protocol}//${clientAddress}/status/` });
+  const getAddress = (node) => node.clientAddress;
+  renderChildren(findElement("links"), otherNodes, getAddress, createLink, (link, node) =>
+    setText(link, getAddress(node)),
+  );
+  findElement("other-nodes").hidden = !nodes.some((node) => node.state === "unreachable");
 }
 
 function renderTotals(cluster, rates) {
@@ -165,28 +207,31 @@ function renderTotals(cluster, rates) {
   );
 }
 
-/** Updates the cells in place, which keeps the keyboard focus. */
 function renderGroups() {
-  const container = findElement("shards");
-  const oracleIndex = groups.length - 1;
-  for (const { index, leader, health } of groups) {
-    const cell = container.children[index] ?? container.appendChild(createGroupCell(index));
-    cell.className = health;
-    cell.ariaPressed = String(index === selectedGroupIndex);
-    cell.replaceChildren(
-      createElement("b", "", index === oracleIndex ? "oracle" : index),
-      leader ? `node ${leader.nodeId}` : "none",
-    );
-  }
+  renderChildren(
+    findElement("shards"),
+    groups,
+    (group) => group.name,
+    createGroupCell,
+    (cell, { name, leaderId, health }) => {
+      cell.className = health;
+      cell.ariaPressed = String(name === selectedGroupName);
+      setText(cell.lastChild, leaderId === undefined ? "none" : `node ${leaderId}`);
+    },
+  );
   const table = findElement("replicas");
-  renderTable(table, REPLICA_COLUMNS, groups[selectedGroupIndex].replicas);
-  table.createCaption().textContent = `Replicas of ${selectedGroupIndex === oracleIndex ? "the oracle" : `shard ${selectedGroupIndex}`}`;
+  const { name, replicas } = groups.find((group) => group.name === selectedGroupName);
+  renderTable(table, REPLICA_COLUMNS, replicas, (replica) => replica.nodeId);
+  setText(
+    table.createCaption(),
+    `Replicas of ${name === "oracle" ? "the oracle" : `shard ${name}`}`,
+  );
 }
 
-function createGroupCell(index) {
-  const cell = createElement("button");
+function createGroupCell({ name }) {
+  const cell = createElement("button", "", createElement("b", "", name), createElement("span"));
   cell.addEventListener("click", () => {
-    selectedGroupIndex = index;
+    selectedGroupName = name;
     renderGroups();
   });
   return cell;

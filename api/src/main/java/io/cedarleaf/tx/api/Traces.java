@@ -16,6 +16,7 @@ public final class Traces {
     return formatType(stage)
         + (stage.hasNodeId() ? " node=" + stage.getNodeId() : "")
         + (stage.hasShard() ? " shard=" + stage.getShard() : "")
+        + (stage.hasReplicaId() ? " replica=" + stage.getReplicaId() : "")
         + String.format(Locale.ROOT, " ms=%.1f", stage.getMicros() / 1e3);
   }
 }

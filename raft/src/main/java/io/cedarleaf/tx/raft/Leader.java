@@ -27,6 +27,7 @@ final class Leader {
   private long requestedRound;
   private long startedRound;
   private long confirmedRound;
+  private int lastAwaitedId = Memberships.NO_NODE;
   private int transferTargetId = Memberships.NO_NODE;
   private long transferDeadlineTick;
   private boolean timeoutNowDue;
@@ -127,16 +128,23 @@ final class Leader {
     replicator.recordPresence(
         message.getAppendResponse(), peers.isAwaitingAdmission(message.getSourceId()));
     replicator.handleResponse(message.getAppendResponse());
-    updateQuorumState();
+    updateQuorumState(message.getSourceId());
   }
 
   /** Advances the commit index and the confirmed round to what a quorum has acknowledged. */
   void updateQuorumState() {
+    updateQuorumState(state.nodeId);
+  }
+
+  private void updateQuorumState(int sourceId) {
     // mutation raft-majority-wait: replace `quorumMatchIndex.getAsLong()` with
     // `log.getDurableIndex()`
     long quorumIndex = quorumMatchIndex.getAsLong();
     // mutation raft-own-term-commit: replace `firstIndex` with `0`
     if (quorumIndex >= firstIndex) {
+      if (quorumIndex > log.getCommitIndex()) {
+        lastAwaitedId = sourceId;
+      }
       log.advanceCommitIndex(quorumIndex);
     }
     if (confirmedRound < requestedRound) {
@@ -144,6 +152,10 @@ final class Leader {
       // `peers.getReplicators().stream().mapToLong(Replicator::getAcknowledgedRound).max().orElse(requestedRound)`
       confirmedRound = Math.max(confirmedRound, quorumRound.getAsLong());
     }
+  }
+
+  int getLastAwaitedId() {
+    return lastAwaitedId;
   }
 
   boolean hasRecentMajorityContact() {

@@ -583,6 +583,11 @@ public final class RaftReplica {
     return leader != null && leader.hasRecentMajorityContact();
   }
 
+  /** Returns the replica whose write has completed this leader's latest majority, or -1. */
+  public int getLastAwaitedId() {
+    return leader == null ? Memberships.NO_NODE : leader.getLastAwaitedId();
+  }
+
   /** Returns whether this leader's next commit is unlikely to wait for nodeId. */
   public boolean isOutsideFastestQuorum(int nodeId) {
     return leader != null && leader.isOutsideFastestQuorum(nodeId);

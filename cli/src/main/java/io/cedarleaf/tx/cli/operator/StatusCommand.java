@@ -85,18 +85,12 @@ public final class StatusCommand implements Callable<Integer> {
       throws InterruptedException {
     NodeReplies replies = admin.fetchNodeReplies(map);
     long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
-    while (mayBeTransient(ClusterStatus.create(replies)) && System.nanoTime() - deadlineNanos < 0) {
+    while (ClusterStatus.create(replies).mayBeTransient()
+        && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(REFETCH_INTERVAL);
       replies = admin.fetchNodeReplies(replies.map());
     }
     return replies;
-  }
-
-  /** A shard has no leader during each transfer, and a new replica has yet to get a report. */
-  private static boolean mayBeTransient(ClusterStatus status) {
-    return !status.serving()
-        || status.nodes().stream()
-            .anyMatch(node -> node.state() == ClusterStatus.NodeState.PARTITIONED);
   }
 
   void printStatus(ClusterStatus status, PrintWriter out) {

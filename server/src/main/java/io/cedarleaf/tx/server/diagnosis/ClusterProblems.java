@@ -52,9 +52,13 @@ public final class ClusterProblems {
         case UNREACHABLE ->
             problems.add(
                 subject
-                    + "is stopped, or cut off from the nodes behind --endpoints. This machine reaches"
-                    + " no advertised address, so it cannot tell which. Check the node's process and"
-                    + " the network of its peer address, or use another endpoint.");
+                    + replies
+                        .failures()
+                        .getOrDefault(
+                            node.nodeId(),
+                            "is stopped, or cut off from the nodes behind --endpoints. This machine reaches"
+                                + " no advertised address, so it cannot tell which. Check the node's process and"
+                                + " the network of its peer address, or use another endpoint."));
         case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
         case RECOVERING ->
             problems.add(
@@ -131,7 +135,7 @@ public final class ClusterProblems {
             .toList();
     if (!hiddenGroups.isEmpty()) {
       problems.add(
-          "Unknown: %s. Most replicas are unreachable through --endpoints, and may serve other clients."
+          "Unknown: %s. Most replicas are unreachable from here, and may serve other clients."
               .formatted(formatGroups(hiddenGroups, groups.size() - 1)));
     }
     groups.stream()

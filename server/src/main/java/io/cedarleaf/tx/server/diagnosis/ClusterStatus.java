@@ -133,6 +133,11 @@ public record ClusterStatus(
             .allMatch(group -> group.leaderId() != null && !group.oracleUnreachable());
   }
 
+  /** A shard has no leader during each transfer, and a new replica has yet to get a report. */
+  public boolean mayBeTransient() {
+    return !serving || nodes.stream().anyMatch(node -> node.state() == NodeState.PARTITIONED);
+  }
+
   public List<GroupSummary> listGroups() {
     return Stream.concat(shards.stream(), Stream.of(metadata)).toList();
   }
@@ -343,6 +348,8 @@ public record ClusterStatus(
     NodeState state;
     if (node.getState() == MemberState.DECOMMISSIONED) {
       state = NodeState.DECOMMISSIONED;
+    } else if (replies.partitionedIds().contains(nodeId)) {
+      state = NodeState.PARTITIONED;
     } else if (status == null) {
       state = replies.unreachableIds().contains(nodeId) ? NodeState.UNREACHABLE : NodeState.DOWN;
     } else if (replicas.size() < stayingGroups.size() || status.getNodeId() != nodeId) {

@@ -23,12 +23,22 @@ import java.util.function.Predicate;
  *     remedy
  * @param unreachableIds the silent nodes that may run: this machine reaches no advertised address,
  *     and no relay found their peer port closed
+ * @param partitionedIds the nodes without a status that answer only on their client port
  */
 public record NodeReplies(
     ClusterMap map,
     Map<Integer, NodeStatus> statuses,
     Map<Integer, String> failures,
-    Set<Integer> unreachableIds) {
+    Set<Integer> unreachableIds,
+    Set<Integer> partitionedIds) {
+  public NodeReplies(
+      ClusterMap map,
+      Map<Integer, NodeStatus> statuses,
+      Map<Integer, String> failures,
+      Set<Integer> unreachableIds) {
+    this(map, statuses, failures, unreachableIds, Set.of());
+  }
+
   /** Returns the IDs of the nodes whose map is newer than map, the newest first. */
   public List<Integer> listNodeIdsWithNewerMap() {
     return statuses.entrySet().stream()

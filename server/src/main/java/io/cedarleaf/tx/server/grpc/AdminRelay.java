@@ -21,8 +21,6 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import io.netty.channel.ConnectTimeoutException;
-import java.net.ConnectException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -116,10 +114,7 @@ public final class AdminRelay implements ServerInterceptor {
                         Status.UNAVAILABLE.withDescription(
                             "node %d cannot reach node %d: %s"
                                 .formatted(peers.getNodeId(), nextHopId, failure.getMessage())))
-                    .setNodeDown(
-                        nextHopId == call.getNodeId()
-                            && failure instanceof ConnectException
-                            && !(failure instanceof ConnectTimeoutException))
+                    .setNodeDown(nextHopId == call.getNodeId() && PeerServer.isRefusal(failure))
                     .build());
     var _ = result.whenComplete((_, _) -> sent.cancel(false));
     return result;

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -35,7 +36,15 @@ final class CrossSiteGuard implements DecoratingHttpServiceFunction {
   private static @Nullable String findViolation(
       ServiceRequestContext context, RequestHeaders headers) {
     String site = headers.get(HttpHeaderNames.SEC_FETCH_SITE);
-    if (site != null && !site.equals("same-origin") && !site.equals("none")) {
+    // The status page links to that of other nodes. Its HTML holds no data, and forbids frames.
+    boolean isLinkToStatusPage =
+        headers.method() == HttpMethod.GET
+            && context.path().equals("/status/")
+            && "navigate".equals(headers.get(HttpHeaderNames.SEC_FETCH_MODE));
+    if (site != null
+        && !site.equals("same-origin")
+        && !site.equals("none")
+        && !isLinkToStatusPage) {
       return "Sec-Fetch-Site is \"%s\"; requests from other sites are refused"
           .formatted(abbreviateText(site));
     }

@@ -174,6 +174,9 @@ public final class JsonResponses {
     if (stage.hasShard()) {
       json.writeNumberProperty("shard", stage.getShard());
     }
+    if (stage.hasReplicaId()) {
+      json.writeNumberProperty("replica", stage.getReplicaId());
+    }
     json.writeNumberProperty("micros", stage.getMicros());
   }
 

@@ -6,9 +6,11 @@ import com.google.common.primitives.Doubles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.CommonPools;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import io.cedarleaf.tx.server.proto.ClusterReport;
 import io.cedarleaf.tx.server.proto.NodeReport;
 import io.cedarleaf.tx.server.transport.PeerServer;
@@ -32,6 +34,8 @@ final class ClusterReporter {
   private static final long MIN_TIMEOUT_MILLIS = 1_500;
   private static final long TIMEOUT_MILLIS_PER_NODE = 7;
 
+  private static final long REPEAT_DELAY_MILLIS = 300;
+
   private final NodeMonitor localMonitor;
   private final PeerServer peers;
   private CompletableFuture<String> latestJson = CompletableFuture.completedFuture("");
@@ -49,48 +53,74 @@ final class ClusterReporter {
       long intervalMillis =
           Math.max(MIN_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_NODE * map.getNodesCount());
       expiryNanos = System.nanoTime() + MILLISECONDS.toNanos(intervalMillis);
-      latestJson = collectReports(map);
+      latestJson =
+          collectReports(map, /* mayRepeat= */ true)
+              .thenApplyAsync(ClusterReporter::formatJson, CommonPools.blockingTaskExecutor());
     }
     return latestJson.copy(); // A viewer that disconnects must not cancel the shared future.
   }
 
-  private CompletableFuture<String> collectReports(ClusterMap map) {
+  private CompletableFuture<ClusterReport> collectReports(ClusterMap map, boolean mayRepeat) {
+    long timeoutMillis = MIN_TIMEOUT_MILLIS + TIMEOUT_MILLIS_PER_NODE * map.getNodesCount();
     var result =
         ClusterReport.newBuilder()
             .setTimeMillis(System.currentTimeMillis())
             .setMap(map)
+            .setNodeId(peers.getNodeId())
+            .setTimeoutMillis((int) timeoutMillis)
             .addAllLatencyBoundsSeconds(Doubles.asList(RequestMetrics.LATENCY_BOUNDS_SECONDS));
-    List<CompletableFuture<List<NodeReport>>> reports =
+    if (map.getNodesCount() == 0) {
+      return CompletableFuture.completedFuture(result.build());
+    }
+    List<NodeQuery> queries =
         map.getNodesList().stream()
             .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
-            .map(node -> collectReport(node, map))
+            .map(node -> new NodeQuery(node, map, peers))
             .toList();
-    return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(
+    return CompletableFuture.allOf(
+            queries.stream()
+                .map(query -> query.awaitReport(requestReport(query.node), timeoutMillis))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenComposeAsync(
             _ -> {
-              reports.forEach(report -> result.addAllNodes(report.join()));
-              return formatJson(result.build());
+              ClusterStatus status = PageDiagnosis.diagnoseCluster(map, queries);
+              // As the status command does. A second wait for a silent node would delay the page.
+              if (mayRepeat
+                  && status.mayBeTransient()
+                  && queries.stream().allMatch(query -> query.report != null)) {
+                return CompletableFuture.supplyAsync(
+                        peers::getPublishedMap,
+                        CompletableFuture.delayedExecutor(REPEAT_DELAY_MILLIS, MILLISECONDS))
+                    .thenCompose(newMap -> collectReports(newMap, /* mayRepeat= */ false));
+              }
+              addReports(result, queries);
+              return CompletableFuture.completedFuture(
+                  result.setDiagnosis(PageDiagnosis.convertStatus(status)).build());
             },
             CommonPools.blockingTaskExecutor());
   }
 
-  /** Yields nothing if node does not answer, or if another process has its address. */
-  private CompletableFuture<List<NodeReport>> collectReport(NodeDescriptor node, ClusterMap map) {
-    return (node.getNodeId() == peers.getNodeId()
-            ? localMonitor.collectReport()
-            : CompletableFuture.supplyAsync(
-                    node::getPeerAddress,
-                    CompletableFuture.delayedExecutor(
-                        DELAY_MILLIS_PER_NODE * node.getNodeId(), MILLISECONDS))
-                .thenCompose(peers::requestReport))
-        .orTimeout(MIN_TIMEOUT_MILLIS + TIMEOUT_MILLIS_PER_NODE * map.getNodesCount(), MILLISECONDS)
-        .handle(
-            (report, failure) ->
-                failure == null
-                        && report.getClusterId().equals(map.getClusterId())
-                        && report.getStatus().getNodeId() == node.getNodeId()
-                    ? List.of(report)
-                    : List.of());
+  private static void addReports(ClusterReport.Builder result, List<NodeQuery> queries) {
+    ShardMap shardMap = ShardMap.of(result.getMap());
+    for (NodeQuery query : queries) {
+      NodeReport report = query.report;
+      if (report != null) {
+        NodeReport.Builder copy = report.toBuilder();
+        copy.getHotKeysBuilderList()
+            .forEach(key -> key.setShard(shardMap.getShard(key.getKey().getPartition())));
+        result.addNodes(copy);
+      }
+    }
+  }
+
+  private CompletableFuture<NodeReport> requestReport(NodeDescriptor node) {
+    return node.getNodeId() == peers.getNodeId()
+        ? localMonitor.collectReport()
+        : CompletableFuture.supplyAsync(
+                node::getPeerAddress,
+                CompletableFuture.delayedExecutor(
+                    DELAY_MILLIS_PER_NODE * node.getNodeId(), MILLISECONDS))
+            .thenCompose(peers::requestReport);
   }
 
   private static String formatJson(ClusterReport report) {

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.server.monitoring.HotKeySampler.SampledCommit;
 import io.cedarleaf.tx.server.proto.NodeReport;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -21,8 +22,8 @@ import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the client requests that one node receives. Thread-safe. */
 public final class RequestMetrics {
@@ -98,11 +99,6 @@ public final class RequestMetrics {
     if (response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN) {
       unknownOutcomes.inc();
     }
-    if (type == Request.BodyCase.COMMIT
-        && response.getOutcome().getConflictsCount() > 0
-        && shouldSample()) {
-      hotKeys.addConflicts(response.getOutcome().getConflictsList());
-    }
   }
 
   /** A query that reports an earlier abort has been served, whatever the abort's reason. */
@@ -120,14 +116,13 @@ public final class RequestMetrics {
     return stageMetrics;
   }
 
-  public void sampleKeys(RequestView request) {
-    if (shouldSample()) {
-      hotKeys.addRequest(request);
-    }
+  /** A result that is not null must be given to recordOutcome. */
+  public @Nullable SampledCommit sampleKeys(RequestView request) {
+    return hotKeys.shouldSample() ? hotKeys.addRequest(request) : null;
   }
 
-  private static boolean shouldSample() {
-    return ThreadLocalRandom.current().nextInt(HotKeySampler.SAMPLE_PERIOD) == 0;
+  public void recordOutcome(SampledCommit commit, ClientResponse response) {
+    hotKeys.addOutcome(commit, response.decodeOutcome());
   }
 
   void registerMetrics(PrometheusRegistry registry) {

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.wire.RequestValidator;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.RequestInbox;
+import io.cedarleaf.tx.server.monitoring.HotKeySampler.SampledCommit;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.request.Caller;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,6 +280,9 @@ public final class RequestDispatcher implements RequestExecutor {
     private long enqueueNanos;
     private long queuedNanos;
 
+    /** By request ID. */
+    private @Nullable Long2ObjectHashMap<SampledCommit> sampledCommits;
+
     LoopBatch(Dispatch dispatch, LoopQueue queue, boolean bypassesInbox) {
       this.bypassesInbox = bypassesInbox;
       this.dispatch = dispatch;
@@ -324,7 +329,7 @@ public final class RequestDispatcher implements RequestExecutor {
           queue
               .view()
               .wrap(dispatch.buffer.array(), ranges.getInt(index), ranges.getInt(index + 1));
-      metrics.sampleKeys(request);
+      sampleKeys(request);
       if (request.getBodyCase() == Request.BodyCase.COMMIT) {
         queue.thread().recordStage(CommitStage.PORT, enqueueNanos - dispatch.startNanos);
         queue.thread().recordStage(CommitStage.QUEUE, queuedNanos);
@@ -346,6 +351,16 @@ public final class RequestDispatcher implements RequestExecutor {
       return false;
     }
 
+    private void sampleKeys(RequestView request) {
+      SampledCommit commit = metrics.sampleKeys(request);
+      if (commit != null) {
+        if (sampledCommits == null) {
+          sampledCommits = new Long2ObjectHashMap<>();
+        }
+        sampledCommits.put(request.getRequestId(), commit);
+      }
+    }
+
     @Override
     public void releaseRequests() {
       queue.view().releaseBytes();
@@ -359,6 +374,11 @@ public final class RequestDispatcher implements RequestExecutor {
 
     @Override
     public void acceptResponse(ClientResponse response) {
+      SampledCommit sampled =
+          sampledCommits == null ? null : sampledCommits.remove(response.getRequestId());
+      if (sampled != null) {
+        metrics.recordOutcome(sampled, response);
+      }
       if (--remainingCount <= chargedCount / 2) {
         releaseAnswered();
       }

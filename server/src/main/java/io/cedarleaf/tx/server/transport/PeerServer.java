@@ -98,6 +98,11 @@ public final class PeerServer implements AutoCloseable {
     this.description = description;
   }
 
+  /** Returns whether failure says that no process listens at a peer address. */
+  public static boolean isRefusal(Throwable failure) {
+    return Connector.isRefusal(failure);
+  }
+
   /** Starts to listen, and returns the bound address. */
   public InetSocketAddress bind(InetSocketAddress address) throws IOException {
     var result =

@@ -10,11 +10,15 @@ import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.proto.HotKey;
 import org.junit.jupiter.api.Test;
 
 class HotKeySamplerTest {
+  private static final Outcome COMMITTED =
+      Outcome.newBuilder().setStatus(TransactionStatus.COMMITTED).build();
+
   private long nowNanos;
   private final HotKeySampler sampler =
       new HotKeySampler(
@@ -27,17 +31,41 @@ class HotKeySamplerTest {
 
   @Test
   void estimatesTheRateOfAHotKeyAmongManyDistinctKeys() {
-    int sampleCount = 100_000;
-    for (int index = 0; index < sampleCount; index++) {
-      addCommit(index % 10 == 0 ? "hot" : "note/" + index, Outcome.getDefaultInstance());
+    int sampleCount = 0;
+    for (int index = 0; index < 1_000_000; index++) {
+      nowNanos += 10_000;
+      if (sampler.shouldSample()) {
+        sampleCount++;
+        addCommit(index % 2 == 0 ? "hot" : "note/" + index, COMMITTED);
+      }
+    }
+
+    assertThat(sampleCount).isLessThan(6_000);
+    // About 2,000 samples have a standard error of 2%.
+    assertThat(sampler.getHotKeys())
+        .hasSize(2)
+        .allSatisfy(key -> assertThat(key.getKey().getPartition()).isEqualTo("hot"))
+        .allSatisfy(key -> assertThat(key.getRate()).isBetween(42_000.0, 58_000.0));
+  }
+
+  @Test
+  void countsEveryRequestOfALowLoadAndOnlyCommitsAsWrites() {
+    for (int index = 0; index < 900; index++) {
+      nowNanos += 10_000_000;
+      assertThat(sampler.shouldSample()).isTrue();
+      addCommit(
+          index % 9 < 5 ? "viral" : "second",
+          index % 9 == 0 ? Outcome.getDefaultInstance() : COMMITTED);
     }
     nowNanos = SECONDS.toNanos(10);
 
-    assertThat(sampler.getHotKeys()).hasSize(1);
-    HotKey hottest = sampler.getHotKeys().getFirst();
-    assertThat(hottest.getKey().getPartition()).isEqualTo("hot");
-    assertThat(hottest.getRate() * 10 / HotKeySampler.SAMPLE_PERIOD)
-        .isBetween(10_000 - (double) sampleCount / HotKeySampler.CAPACITY, 10_000.0);
+    assertThat(sampler.getHotKeys())
+        .map(key -> key.getKey().getPartition() + " " + key.getAccess() + " " + key.getRate())
+        .containsExactly(
+            "viral WRITE 40.0",
+            "viral WRITE_ATTEMPT 50.0",
+            "second WRITE 40.0",
+            "second WRITE_ATTEMPT 40.0");
   }
 
   @Test
@@ -52,7 +80,7 @@ class HotKeySamplerTest {
     nowNanos = SECONDS.toNanos(19);
     assertThat(sampler.getHotKeys())
         .extracting(HotKey::getAccess)
-        .containsExactlyInAnyOrder(HotKey.Access.WRITE, HotKey.Access.CONFLICT);
+        .containsExactlyInAnyOrder(HotKey.Access.WRITE_ATTEMPT, HotKey.Access.CONFLICT);
 
     nowNanos = SECONDS.toNanos(20);
     assertThat(sampler.getHotKeys()).isEmpty();
@@ -63,7 +91,8 @@ class HotKeySamplerTest {
         CommitRequest.newBuilder()
             .setId(TransactionIds.createId(1, 2))
             .addSteps(Steps.add(Steps.key(partition, ""), 1));
-    sampler.addRequest(new RequestView().wrap(Request.newBuilder().setCommit(commit).build()));
-    sampler.addConflicts(outcome.getConflictsList());
+    sampler.addOutcome(
+        sampler.addRequest(new RequestView().wrap(Request.newBuilder().setCommit(commit).build())),
+        outcome);
   }
 }

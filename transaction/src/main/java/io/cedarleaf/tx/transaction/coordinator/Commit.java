@@ -88,6 +88,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     long logIndex;
     boolean isContended;
     int replyMicros = NOT_YET;
+    int awaitedNodeId = TraceBuilder.NONE;
 
     ParticipantCall(int groupStart, @Nullable ParticipantCall nextParticipant) {
       this.groupStart = groupStart;
@@ -145,6 +146,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
           shared.validatedDecoder.wrap(
               reply.getBuffer(), reply.getBodyOffset(), ValidatedReplyDecoder.BLOCK_LENGTH, 0);
       logIndex = validated.logIndex();
+      awaitedNodeId = validated.awaitedNodeId();
       status.hotSlot = Math.max(status.hotSlot, validated.hotSlot());
       isContended = validated.flags().isContended();
       // mutation condition-participant-deletion: delete statement
@@ -373,10 +375,11 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
       int endMicros = Math.min(call.replyMicros, nowMicros);
       readyMicros = Math.max(readyMicros, endMicros);
-      trace.addStage(
+      trace.addReplicatedStage(
           TraceStage.Type.VALIDATION,
           call.getTargetNodeId(),
           call.getShard(),
+          call.awaitedNodeId,
           endMicros - attemptMicros);
     }
     trace.addStage(
@@ -385,8 +388,12 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
         leadership.shard,
         Math.min(proposalMicros, nowMicros) - readyMicros);
     if (proposalMicros != NOT_YET) {
-      trace.addStage(
-          TraceStage.Type.REPLICATION, nodeId, leadership.shard, nowMicros - proposalMicros);
+      trace.addReplicatedStage(
+          TraceStage.Type.REPLICATION,
+          nodeId,
+          leadership.shard,
+          leadership.log.getLastAwaitedId(),
+          nowMicros - proposalMicros);
     }
   }
 

@@ -54,6 +54,10 @@ public final class ClientResponse {
     return response;
   }
 
+  public long getRequestId() {
+    return requestId;
+  }
+
   public Request.BodyCase getRequestType() {
     return requestType;
   }
@@ -149,7 +153,8 @@ public final class ClientResponse {
     return commitTimestamp != 0 || message.hasOutcome();
   }
 
-  Outcome decodeOutcome() {
+  /** Returns an empty outcome if the body is none. */
+  public Outcome decodeOutcome() {
     return commitTimestamp == 0 ? message.getOutcome() : decode().getOutcome();
   }
 

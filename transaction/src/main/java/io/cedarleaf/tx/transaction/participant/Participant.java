@@ -216,6 +216,7 @@ public final class Participant {
     validatedReply
         .wrap(buffer, TransactionMessage.BODY_OFFSET)
         .minCommitTimestamp(reportMinTimestamp(intent))
+        .awaitedNodeId(leadership.log.getLastAwaitedId())
         .logIndex(intent.logIndex)
         .hotSlot(HotCounters.findHotSlot(intent, leadership.timestampClient.getNewestTimestamp()))
         .watermark(validator.claims.getWatermark(intent.homeShard));

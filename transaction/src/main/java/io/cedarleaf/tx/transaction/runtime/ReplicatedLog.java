@@ -23,6 +23,11 @@ public interface ReplicatedLog {
   /** Returns whether this leader heard from a majority within the last election timeout. */
   boolean hasRecentMajorityContact();
 
+  /** Returns, for traces, the replica whose write has completed the latest majority, or -1. */
+  default int getLastAwaitedId() {
+    return -1;
+  }
+
   /** Returns the group's last recovery that may have lost commits, or the default instance. */
   DataLoss getLastLoss();
 

@@ -15,12 +15,21 @@ public final class TraceBuilder {
   private final List<TraceStage> stages = new ArrayList<>();
 
   public TraceBuilder addStage(TraceStage.Type type, int nodeId, int shard, long durationMicros) {
+    return addReplicatedStage(type, nodeId, shard, NONE, durationMicros);
+  }
+
+  /** replicaId is the node whose write has completed the majority. */
+  public TraceBuilder addReplicatedStage(
+      TraceStage.Type type, int nodeId, int shard, int replicaId, long durationMicros) {
     var stage = TraceStage.newBuilder().setType(type).setMicros(Math.max(0, durationMicros));
     if (nodeId != NONE) {
       stage.setNodeId(nodeId);
     }
     if (shard != NONE) {
       stage.setShard(shard);
+    }
+    if (replicaId != NONE) {
+      stage.setReplicaId(replicaId);
     }
     stages.add(stage.build());
     // A commit can have thousands of participants.

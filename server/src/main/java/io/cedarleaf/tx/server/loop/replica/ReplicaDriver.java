@@ -516,6 +516,11 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   @Override
+  public int getLastAwaitedId() {
+    return raft.getLastAwaitedId();
+  }
+
+  @Override
   public void confirmLeadership(Runnable callback) {
     if (leadingTerm != NOT_LEADING) {
       confirmations.addCallback(callback);

@@ -29,7 +29,7 @@ An expired feed and a deleted file both leave a hole in the names, so the backup
 
 Each key's changes are sorted newest first. The merge can then stop at the first put or delete, knows a trim before the entries that it removes, and emits a log in the order that a backup has.
 
-A standby that follows the archive cannot use this, and still needs the first option.
+A [standby](standby.md) starts from this result, and continues with the first option.
 
 ## Times
 

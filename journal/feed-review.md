@@ -43,17 +43,14 @@ If all disks return to old copies, the feed still exists, and the backup continu
 
 `ContinuousBackupTest.recordsAGapWhenAllDisksReturnToOldCopies` covers a running and a stopped backup on a real node.
 
-## Open, and no loss
+## Smaller findings
 
-Observed:
-
-- An abort that is restored from a change file has its status and reason, but no conflicts or message. A cluster erases those after an hour anyway.
-
-By reading only:
-
-- A killed full backup keeps its files until a complete one that is newer becomes the oldest, which takes about `--keep`. A backup that is killed repeatedly can so fill the target. The files of a killed *first* backup were deleted after the next, as tested.
-- If a full backup at or below the restored time completes between an interrupted restore and its rerun, the rerun selects that one, and is refused as another backup.
-- A damaged full backup blocks its times, although an older one and the change files could restore them.
+| Finding | Resolution |
+|---|---|
+| A killed full backup kept its files for about `--keep`, so repeated kills could fill the target | A running full backup renews a lease file, and any backup process deletes those without a renewal for 3 minutes. Deleting all older incomplete ones would let two processes destroy each other's for ever |
+| A full backup that completed between an interrupted restore and its rerun made the rerun select that one, and be refused | The rerun looks for the manifest that the shards' state names |
+| A damaged full backup blocked its times, although an older one could restore them | It is still refused, since the damage must be noticed, but the error says which directory to move away |
+| An abort from a change file has its status and reason, but no conflicts or message | Kept, and documented. Those name keys, and a cluster erases them after an hour |
 
 ## Not tested
 

@@ -349,6 +349,10 @@ tests:
           series: 'cedartx_replica_feed_lag_seconds{job="cedartx",instance="a",group="0"}',
           values: 2x5 60+60x19,
         }
+      - {
+          series: 'cedartx_replica_standby_lag_seconds{job="standby",instance="c",group="0"}',
+          values: 2x5 60+60x19,
+        }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
@@ -358,3 +362,4 @@ tests:
         exp_samples:
           - { labels: '{alertname="CedartxBackupStale"}', value: 1 }
           - { labels: '{alertname="CedartxFeedBehind"}', value: 1 }
+          - { labels: '{alertname="CedartxStandbyBehind"}', value: 1 }

@@ -147,6 +147,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The continuous backup on {{ $labels.instance }} cannot restore the last 5 minutes"}
+      - alert: CedartxStandbyBehind
+        expr: max by (job) (cedartx_replica_standby_lag_seconds) > 300
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The standby cluster lacks the last 5 minutes of its primary"}
       - alert: CedartxDiskLow
         expr: cedartx_disk_available_bytes / cedartx_disk_size_bytes < 0.2
         for: 10m

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.cli.backup.ExportCommand;
 import io.cedarleaf.tx.cli.backup.ImportCommand;
 import io.cedarleaf.tx.cli.backup.RestoreCommand;
 import io.cedarleaf.tx.cli.backup.RetentionCommand;
+import io.cedarleaf.tx.cli.backup.StandbyCommand;
 import io.cedarleaf.tx.cli.common.CommandProvider;
 import io.cedarleaf.tx.cli.common.LocalPaths;
 import io.cedarleaf.tx.cli.data.AttachedText;
@@ -72,6 +73,7 @@ public final class Main {
           DateCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          StandbyCommand.class,
           ExportCommand.class,
           ImportCommand.class,
           RetentionCommand.class);

@@ -23,12 +23,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Restores a backup into a new cluster under faults, and requires it to read back the same. */
 final class RestoreRun {
-  private static final String BACKUP_ID = "simulated-backup";
+  static final String BACKUP_ID = "simulated-backup";
   private static final Duration FAULT_GAP = Duration.ofMillis(200);
   private static final Duration FAULT_DURATION = Duration.ofSeconds(3);
   private static final int PAGES_PER_SHARD = 4;
@@ -46,14 +47,22 @@ final class RestoreRun {
   }
 
   void restoreAndCompare() {
+    restoreAndCompare(() -> CompletableFuture.completedFuture(backup));
+  }
+
+  /** afterLoad runs before the finish, and returns what the cluster must then have. */
+  void restoreAndCompare(Supplier<CompletableFuture<Backup>> afterLoad) {
     var faults =
         new FaultInjector(
             cluster, random, FAULT_GAP, new DataLossBudget(cluster, /* unbounded= */ false));
     cluster.waitUntilReady();
     faults.start();
-    CompletableFuture<?> restore =
+    CompletableFuture<Backup> content =
         sendToAllShards(RestoreRequest.newBuilder().setBeginSnapshot(backup.snapshot()))
             .thenCompose(_ -> client.runOnAllShards(this::loadShard))
+            .thenCompose(_ -> afterLoad.get());
+    CompletableFuture<?> restore =
+        content
             .thenCompose(_ -> client.fetchTimestamp())
             .thenApply(oracleTimestamp -> RestoreFinish.newBuilder().setHorizon(oracleTimestamp))
             .thenCompose(finish -> sendToAllShards(RestoreRequest.newBuilder().setFinish(finish)));
@@ -62,10 +71,11 @@ final class RestoreRun {
     cluster.waitFor(restore);
     cluster.waitUntilReady();
     new ReplicaChecker(cluster).compareReplicas();
-    backup.records().forEach(this::compareRecord);
+    Backup expected = content.join();
+    expected.records().forEach(this::compareRecord);
     // A status query also depends on the final record filter, which a page does not read.
-    backup.outcomes().stream().filter(_ -> random.nextInt(8) == 0).forEach(this::compareStatus);
-    compareSecondBackup();
+    expected.outcomes().stream().filter(_ -> random.nextInt(8) == 0).forEach(this::compareStatus);
+    compareSecondBackup(expected);
     cluster.countEvent("restore_checked");
   }
 
@@ -124,13 +134,13 @@ final class RestoreRun {
     requireEqual(expected.getAbort().getReason(), actual.getReason());
   }
 
-  private void compareSecondBackup() {
+  private void compareSecondBackup(Backup expected) {
     var reader = new BackupReader(cluster, client, random, Duration.ZERO);
     Backup second = cluster.waitFor(reader.readBackup());
     requireEqual(
         Set.of(),
         Sets.symmetricDifference(
-            listContent(backup, second.snapshot()), listContent(second, second.snapshot())));
+            listContent(expected, second.snapshot()), listContent(second, second.snapshot())));
   }
 
   /**

@@ -192,6 +192,9 @@ final class Shard implements GroupReplica {
             Math.max(state.getHighestTimestamp(), timestampClient.getNewestTimestamp()))
         .setOutcomeHorizonMillis(state.maintenance.getState().getOutcomeHorizonMillis())
         .setRestoring(state.maintenance.isRestoring())
+        .setStandbyLagMillis(
+            state.maintenance.computeStandbyLagMillis(context.environment.getEpochMicros()))
+        .setFenced(state.maintenance.isFenced())
         .setValidatedIntentCount(state.validatedIntents.size())
         .setOldestIntentAgeMillis(leader == null ? 0 : leader.getOldestIntentAgeMillis())
         .setFeedLagMillis(state.feeds.computeMaxLagMillis(timestampClient.getNewestTimestamp()))

@@ -219,7 +219,7 @@ final class ShardLeader {
   }
 
   void handleCall(TransactionMessage message, Responder responder) {
-    if (maintainer.refuseIfRestoring(message, responder)) {
+    if (maintainer.refuseIfNotServing(message, responder)) {
       return;
     }
     switch (message.getType()) {

@@ -8,10 +8,16 @@ import static io.cedarleaf.tx.api.wire.RequestValidator.checkPositive;
 import static io.cedarleaf.tx.api.wire.RequestValidator.checkPresent;
 import static java.lang.Integer.toUnsignedLong;
 
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.Change;
+import io.cedarleaf.tx.api.proto.ChangeBatch;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -38,6 +44,10 @@ public final class MaintenanceValidator {
       case READ_PAGE -> validatePageRequest(request.getReadPage());
       case RESTORE -> validateRestore(request.getRestore());
       case SET_RETENTION_SECONDS -> validateRetention(request.getSetRetentionSeconds());
+      case RAISE_FENCE_EPOCH -> {
+        checkPositive("raise_fence_epoch", request.getRaiseFenceEpoch());
+        checkLimit("raise_fence_epoch", request.getRaiseFenceEpoch(), Integer.MAX_VALUE);
+      }
       case BODY_NOT_SET -> throw createInvalid("maintenance has no body");
     }
   }
@@ -81,6 +91,18 @@ public final class MaintenanceValidator {
         checkNotNegative("outcome_horizon_millis", restore.getFinish().getOutcomeHorizonMillis());
         validateRetention(restore.getFinish().getRetentionSeconds());
       }
+      case FOLLOW -> {
+        checkKnownFields("follow", restore.getFollow());
+        checkPositive("timestamp", restore.getFollow().getTimestamp());
+        checkLimit("timestamp", restore.getFollow().getTimestamp(), MAX_RESTORED_TIMESTAMP);
+        checkNotNegative("outcome_horizon_millis", restore.getFollow().getOutcomeHorizonMillis());
+        validateRetention(restore.getFollow().getRetentionSeconds());
+      }
+      case APPLY -> validateBatch(restore.getApply());
+      case PROMOTE_TIMESTAMP -> {
+        checkNotNegative("promote_timestamp", restore.getPromoteTimestamp());
+        checkLimit("promote_timestamp", restore.getPromoteTimestamp(), MAX_RESTORED_TIMESTAMP);
+      }
       case CANCEL -> {}
       case BODY_NOT_SET -> throw createInvalid("restore has no body");
     }
@@ -106,15 +128,73 @@ public final class MaintenanceValidator {
       }
     }
     for (int index = 0; index < page.getOutcomesCount(); index++) {
-      StoredOutcome outcome = page.getOutcomes(index);
-      checkKnownFields("outcome", outcome);
-      if (outcome.hasAbort()
-          ? outcome.getCommitTimestamp() != 0
-              || outcome.getAbort().getStatus() != TransactionStatus.ABORTED
-          : outcome.getCommitTimestamp() <= 0) {
+      validateOutcome("outcomes[%d]", index, page.getOutcomes(index));
+    }
+  }
+
+  /** pathFormat has one placeholder, for index. */
+  private static void validateOutcome(String pathFormat, int index, StoredOutcome outcome) {
+    checkKnownFields("outcome", outcome);
+    if (outcome.hasAbort()
+        ? outcome.getCommitTimestamp() != 0
+            || outcome.getAbort().getStatus() != TransactionStatus.ABORTED
+        : outcome.getCommitTimestamp() <= 0) {
+      throw createInvalid(
+          pathFormat.formatted(index) + " needs either a commit_timestamp or an ABORTED outcome");
+    }
+  }
+
+  private static void validateBatch(ChangeBatch batch) {
+    checkKnownFields("apply", batch);
+    RequestValidator.validatePosition("start", batch.getStart());
+    RequestValidator.validatePosition("end", batch.getEnd());
+    checkLimit("end.commit_timestamp", batch.getEnd().getCommitTimestamp(), MAX_RESTORED_TIMESTAMP);
+    EntryPosition next = batch.getStart();
+    for (int index = 0; index < batch.getTransactionsCount(); index++) {
+      FeedTransaction transaction = batch.getTransactions(index);
+      if (EntryPositions.ORDER.compare(FeedPosition.createBoundAt(transaction), next) < 0) {
         throw createInvalid(
-            "outcomes[%d] needs either a commit_timestamp or an ABORTED outcome".formatted(index));
+            "transactions[%d] precedes start or the previous transaction".formatted(index));
       }
+      next = FeedPosition.createBoundAfter(transaction);
+      if (transaction.hasOutcome()) {
+        validateOutcome("transactions[%d].outcome", index, transaction.getOutcome());
+      }
+      try {
+        // A range deletion adds a change for each other key of its transaction.
+        checkLimit("change count", transaction.getChangesCount(), 2L * Limits.MAX_STEP_COUNT);
+        for (Change change : transaction.getChangesList()) {
+          validateChange(change, transaction.getCommitTimestamp());
+        }
+      } catch (InvalidRequestException exception) {
+        throw exception.prependPath("transactions", index);
+      }
+    }
+    if (EntryPositions.ORDER.compare(batch.getEnd(), next) < 0) {
+      throw createInvalid("end precedes start or the last transaction");
+    }
+  }
+
+  private static void validateChange(Change change, long timestamp) {
+    checkKnownFields("change", change);
+    RequestValidator.validateKey(change.getKey(), "item");
+    checkLimit("value size in bytes", change.getValue().size(), Limits.MAX_VALUE_BYTES);
+    checkLimit("step_index", toUnsignedLong(change.getStepIndex()), Limits.MAX_STEP_COUNT - 1);
+    if (change.getExpiresAt() != 0 && change.getExpiresAt() <= timestamp) {
+      throw createInvalid(
+          "expires_at is %d; expected 0, or more than the commit_timestamp %d"
+              .formatted(change.getExpiresAt(), timestamp));
+    }
+    switch (change.getOperation()) {
+      case PUT, DELETE, ADD, APPEND -> {}
+      case TRIM -> {
+        RequestValidator.validatePosition("through", change.getThrough());
+        checkPositive("through.commit_timestamp", change.getThrough().getCommitTimestamp());
+        checkLimit("through.commit_timestamp", change.getThrough().getCommitTimestamp(), timestamp);
+      }
+      case DELETE_RANGE -> RequestValidator.validateItemBounds(change.getStart(), change.getEnd());
+      default ->
+          throw createInvalid("operation is %s; expected a write".formatted(change.getOperation()));
     }
   }
 

@@ -197,7 +197,7 @@ public final class RequestValidator {
   }
 
   /** Returns their size in bytes. */
-  private static int validateItemBounds(String start, String end) {
+  static int validateItemBounds(String start, String end) {
     int startBytes = Unicode.getEncodedLength("start", start);
     int endBytes = Unicode.getEncodedLength("end", end);
     checkLimit("start size in bytes", startBytes, Limits.MAX_KEY_BYTES);

@@ -1,11 +1,16 @@
 package io.cedarleaf.tx.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +32,11 @@ record Archive(Target target, String clusterId, String feedName) {
 
   /** Marks a full backup that has had a manifest, so that its loss is noticed. */
   static final String COMPLETE_SUFFIX = ".complete";
+
+  private static final String LEASE_SUFFIX = ".lease";
+
+  /** Exceeds the span of almost every change file. */
+  private static final long LISTING_MARGIN = Timestamps.toInterval(Duration.ofMinutes(1));
 
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_FILE_BYTES = 4 << 10;
@@ -138,6 +148,30 @@ record Archive(Target target, String clusterId, String feedName) {
     target.writeFile(formatFullName(snapshot) + COMPLETE_SUFFIX, "");
   }
 
+  /** Declares that the full backup at snapshot was still being written at timestamp. */
+  void renewLease(long snapshot, long timestamp) throws IOException {
+    target.writeFile(formatFullName(snapshot) + LEASE_SUFFIX, Long.toString(timestamp));
+  }
+
+  /** Deletes the incomplete full backups whose leases were last renewed below timestamp. */
+  void deleteAbandonedBackups(long timestamp) throws IOException {
+    var content = new ArchiveContent(target, target.listFilesAfter(FULL_DIRECTORY), 0);
+    for (var files : content.listIncompleteBackups().asMap().entrySet()) {
+      byte[] lease = target.readFile(formatFullName(files.getKey()) + LEASE_SUFFIX, MAX_FILE_BYTES);
+      Long renewal = lease == null ? null : Longs.tryParse(new String(lease, UTF_8));
+      // mutation archive-lease: replace `requireNonNullElse(renewal, files.getKey())` with `0`
+      if (requireNonNullElse(renewal, files.getKey()) < timestamp) {
+        deleteFiles(files.getValue());
+      }
+    }
+  }
+
+  void deleteFiles(Collection<String> names) throws IOException {
+    for (String name : names) {
+      target.deleteFile(name);
+    }
+  }
+
   ArchiveContent listContent() throws IOException {
     long publishedEnd = readNewestFile().end();
     var content = new ArchiveContent(target, target.listFiles(), publishedEnd);
@@ -145,6 +179,17 @@ record Archive(Target target, String clusterId, String feedName) {
     return content.findMissingFile() == null
         ? content
         : new ArchiveContent(target, target.listFiles(), publishedEnd);
+  }
+
+  /** Like listContent, but may omit the change files below timestamp, which can be very many. */
+  ArchiveContent listContentFrom(long timestamp) throws IOException {
+    long publishedEnd = readNewestFile().end();
+    String startAfter =
+        ChangeFile.DIRECTORY + ChangeFile.formatTimestamp(Math.max(0, timestamp - LISTING_MARGIN));
+    var content = new ArchiveContent(target, target.listFilesAfter(startAfter), publishedEnd);
+    return content.findCoverageEnd(timestamp) >= content.getExpectedChangeEnd()
+        ? content
+        : listContent();
   }
 
   static String formatFullName(long snapshot) {

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.cli.backup;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -176,6 +178,20 @@ final class ArchiveContent {
     return names.stream().filter(name -> isObsolete(name, oldestSnapshot)).toList();
   }
 
+  /** Returns the files of the full backups that were never complete, by snapshot. */
+  Multimap<Long, String> listIncompleteBackups() {
+    Multimap<Long, String> files = LinkedListMultimap.create();
+    for (String name : names) {
+      Matcher full = FULL_PATTERN.matcher(name);
+      if (full.matches()) {
+        files.put(Long.parseLong(full.group(1)), name);
+      }
+    }
+    snapshots.forEach(files::removeAll);
+    missingSnapshots.forEach(files::removeAll);
+    return files;
+  }
+
   /** Returns whether the newest timestamp of the archive is restorable. */
   boolean printStatus(OutputOptions output) {
     List<Range<Long>> intervals = listRestorableIntervals();
@@ -196,7 +212,8 @@ final class ArchiveContent {
     return !intervals.isEmpty() && intervals.getLast().contains(getEnd());
   }
 
-  private long getExpectedChangeEnd() {
+  /** Like getChangeEnd, but includes the newest files if they are missing. */
+  long getExpectedChangeEnd() {
     // mutation archive-newest-file: replace `publishedEnd` with `0`
     return Math.max(getChangeEnd(), publishedEnd);
   }
@@ -218,12 +235,13 @@ final class ArchiveContent {
         && Long.parseLong(change.group(2)) < Math.min(oldestSnapshot, getChangeEnd());
   }
 
-  private long findCoverageEnd(long timestamp) {
+  /** Returns the highest timestamp that the change files reach from timestamp. */
+  long findCoverageEnd(long timestamp) {
     Range<Long> range = coverage.rangeContaining(timestamp);
     return range == null ? timestamp : range.upperEndpoint();
   }
 
-  private String describeGap(long start) {
+  String describeGap(long start) {
     if (markedGaps.contains(start + 1)) {
       return "the backup's feed had expired after " + formatTime(start);
     }

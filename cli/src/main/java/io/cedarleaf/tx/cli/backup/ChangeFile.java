@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -57,6 +58,8 @@ record ChangeFile(long start, long end) {
       if (!Arrays.equals(input.readNBytes(HASH_BYTES + 1), computeHash(archive, frames))) {
         throw frames.createError("it is incomplete, or is another file under this name");
       }
+    } catch (NoSuchFileException exception) {
+      throw new IOException(archive.target().formatPath(formatName()) + " is missing", exception);
     }
   }
 

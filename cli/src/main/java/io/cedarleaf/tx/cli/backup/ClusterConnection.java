@@ -36,6 +36,15 @@ final class ClusterConnection implements AutoCloseable {
     T run(int index) throws IOException, InterruptedException;
   }
 
+  /** A refusal that has outlasted the retry timeout, but that may still end. */
+  static final class OutageException extends CommandException {
+    private static final long serialVersionUID = 1;
+
+    OutageException(String message) {
+      super(message);
+    }
+  }
+
   final CedartxClient client;
   final ClusterMap map;
   final int parallelism;
@@ -104,6 +113,13 @@ final class ClusterConnection implements AutoCloseable {
     return broadcast(MaintenanceRequest.newBuilder().setDescribe(true));
   }
 
+  /** Returns a timestamp above every commit and abort so far. */
+  long fetchTimestamp() throws InterruptedException {
+    return executeMaintenance(0, MaintenanceRequest.newBuilder().setDescribe(true))
+        .getMaintenanceState()
+        .getOracleTimestamp();
+  }
+
   Request createRequest(int shard, MaintenanceRequest request) {
     return Request.newBuilder()
         .setMaintenance(request.toBuilder().setShard(shard).setShardCount(getShardCount()))
@@ -113,8 +129,11 @@ final class ClusterConnection implements AutoCloseable {
   static Response requireAccepted(String subject, Response response) {
     if (response.hasRefusal()) {
       Refusal refusal = response.getRefusal();
-      throw new CommandException(
-          "%s: %s: %s".formatted(subject, refusal.getCode(), refusal.getMessage()));
+      String message = "%s: %s: %s".formatted(subject, refusal.getCode(), refusal.getMessage());
+      throw switch (refusal.getCode()) {
+        case UNAVAILABLE, OVERLOADED, DISK_FULL -> new OutageException(message);
+        default -> new CommandException(message);
+      };
     }
     return response;
   }
@@ -157,7 +176,7 @@ final class ClusterConnection implements AutoCloseable {
     RefusalCode code = response.getRefusal().getCode();
     return code == RefusalCode.UNAVAILABLE
         || code == RefusalCode.OVERLOADED
-        || (code == RefusalCode.DISK_FULL && request.getMaintenance().getRestore().hasLoad())
+        || (code == RefusalCode.DISK_FULL && request.getMaintenance().hasRestore())
         || (response.hasOutcome()
             && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN);
   }

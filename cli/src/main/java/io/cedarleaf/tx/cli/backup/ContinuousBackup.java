@@ -18,8 +18,6 @@ import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -42,6 +40,9 @@ final class ContinuousBackup {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_FULL_RETRY_DELAY = Duration.ofMinutes(30);
+
+  /** A full backup whose process is silent for this long has lost its pins too. */
+  private static final long LEASE_INTERVAL = Timestamps.toInterval(Duration.ofMinutes(3));
 
   record Schedule(Duration fullInterval, Duration keptPeriod) {}
 
@@ -78,6 +79,11 @@ final class ContinuousBackup {
   /** The end of the change file that archive.json names. */
   private long publishedEnd;
 
+  /** That of the full backup in progress, or 0. */
+  private volatile long runningSnapshot;
+
+  private long cleanupTimestamp;
+  private boolean hasRecentChanges;
   private boolean isFeedLost;
 
   ContinuousBackup(
@@ -190,6 +196,10 @@ final class ContinuousBackup {
     long startNanos = System.nanoTime();
     Range<Long> covered = requireNonNull(coverage);
     long nowTimestamp = acknowledgeChanges(covered.upperEndpoint());
+    long snapshot = runningSnapshot;
+    if (snapshot != 0 && nowTimestamp - snapshot > LEASE_INTERVAL / 4) {
+      archive.renewLease(snapshot, nowTimestamp);
+    }
     var file =
         new ChangeFile(
             covered.upperEndpoint(),
@@ -200,7 +210,10 @@ final class ContinuousBackup {
             Collections.min(
                 ClusterConnection.runTasks(
                     partCount, partCount, part -> copyPart(part, file.end(), writer)));
-        if (!writer.isEmpty() || needsEmptyFile(file)) {
+        boolean followsChanges = hasRecentChanges;
+        hasRecentChanges = !writer.isEmpty();
+        // A switchover waits for the first file after the last commit.
+        if (hasRecentChanges || followsChanges || needsEmptyFile(file)) {
           // The cluster may have returned to old disks during the reads.
           acknowledgeChanges(covered.upperEndpoint());
           writer.publishFile();
@@ -276,6 +289,9 @@ final class ContinuousBackup {
     while (true) {
       Thread.sleep(POLL_INTERVAL);
       try {
+        if (durableTimestamp - cleanupTimestamp > LEASE_INTERVAL / 2) {
+          deleteAbandonedBackups();
+        }
         if (isFullBackupDue()) {
           writeFullBackup();
           retryDelay = RETRY_DELAY;
@@ -299,28 +315,38 @@ final class ContinuousBackup {
   }
 
   private void writeFullBackup() throws IOException, InterruptedException {
-    long snapshot =
-        Long.parseLong(writerFactory.get().writeBackup(this::openFullBackup).snapshot());
+    Manifest manifest;
+    try {
+      manifest = writerFactory.get().writeBackup(this::openFullBackup);
+    } finally {
+      runningSnapshot = 0;
+    }
+    long snapshot = Long.parseLong(manifest.snapshot());
+    Target directory = archive.getFullBackup(snapshot);
+    if (directory.listFiles().size() <= manifest.files().size()) {
+      directory.deleteFile(Manifest.FILE_NAME);
+      throw new IOException("its lease expired, and another process deleted files of " + directory);
+    }
     archive.markComplete(snapshot);
     snapshots.add(snapshot);
     printMessage("Wrote a full backup at " + ArchiveContent.formatTime(snapshot));
     long oldestTimestamp = snapshot - Timestamps.toInterval(schedule.keptPeriod);
     snapshots.headSet(Objects.requireNonNullElse(snapshots.floor(oldestTimestamp), 0L)).clear();
     updateMetrics();
-    deleteFiles(archive.listContent().listObsoleteFiles(oldestTimestamp));
+    archive.deleteFiles(archive.listContent().listObsoleteFiles(oldestTimestamp));
   }
 
   private Target openFullBackup(long snapshot) throws InterruptedException {
     while (durableTimestamp < snapshot) {
       Thread.sleep(POLL_INTERVAL);
     }
+    runningSnapshot = snapshot;
     return archive.getFullBackup(snapshot);
   }
 
-  private void deleteFiles(List<String> names) throws IOException {
-    for (String name : names) {
-      archive.target().deleteFile(name);
-    }
+  private void deleteAbandonedBackups() throws IOException {
+    cleanupTimestamp = durableTimestamp;
+    archive.deleteAbandonedBackups(cleanupTimestamp - LEASE_INTERVAL);
   }
 
   private void setCoverage(long start, long end) {
@@ -349,7 +375,6 @@ final class ContinuousBackup {
   }
 
   private void printMessage(String message) {
-    errors.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + message);
-    errors.flush();
+    Progress.printTimedMessage(errors, message);
   }
 }

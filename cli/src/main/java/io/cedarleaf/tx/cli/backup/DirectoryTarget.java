@@ -31,7 +31,7 @@ record DirectoryTarget(Path directory) implements Target {
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
+  public List<String> listFilesAfter(String startAfter) throws IOException {
     List<String> names = new ArrayList<>();
     Files.walkFileTree(
         directory,
@@ -60,6 +60,7 @@ record DirectoryTarget(Path directory) implements Target {
                 : super.visitFileFailed(file, failure);
           }
         });
+    names.removeIf(name -> name.compareTo(startAfter) <= 0);
     Collections.sort(names);
     return names;
   }

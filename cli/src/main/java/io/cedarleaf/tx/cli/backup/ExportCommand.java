@@ -78,7 +78,7 @@ public final class ExportCommand implements Callable<Integer> {
     if (location != null) {
       try (var point =
           RestorePoint.selectPoint(targetOptions.openTarget(location), pointOptions.timestamp)) {
-        point.prepareContent(pointOptions.temporaryDirectory, partitionPrefix, output.getErr());
+        point.prepareContent(pointOptions.temporary.directory, partitionPrefix, output.getErr());
         point.manifest.printSkippedValues(output.getErr());
         exportRecords(
             new Source(

@@ -56,12 +56,7 @@ final class PinnedSnapshot implements AutoCloseable {
       throws IOException, InterruptedException {
     // An oracle timestamp from before this wait for all shards could expire during it.
     var _ = connection.describeShards();
-    long oracleTimestamp =
-        connection
-            .executeMaintenance(0, MaintenanceRequest.newBuilder().setDescribe(true))
-            .getMaintenanceState()
-            .getOracleTimestamp();
-    var snapshot = new PinnedSnapshot(connection, limiter, oracleTimestamp);
+    var snapshot = new PinnedSnapshot(connection, limiter, connection.fetchTimestamp());
     try {
       connection.broadcast(snapshot.createPin(PIN_LIFETIME_SECONDS));
     } catch (IOException | InterruptedException | RuntimeException exception) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.api.proto.BackupPage;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -42,6 +44,12 @@ final class Progress implements AutoCloseable {
   /** Counts a log that spans pages once. */
   static long countRecords(BackupPage page) {
     return page.getRecordsList().stream().filter(part -> part.getCursor().isEmpty()).count();
+  }
+
+  /** For the commands that run until they are stopped. */
+  static void printTimedMessage(PrintWriter errors, String message) {
+    errors.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + message);
+    errors.flush();
   }
 
   void addPage(BackupPage page) {

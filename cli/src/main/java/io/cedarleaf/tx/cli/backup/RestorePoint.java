@@ -12,6 +12,7 @@ import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,7 +70,28 @@ final class RestorePoint implements AutoCloseable {
         timestamp = Math.min(timestamp, interval.upperEndpoint());
       }
     }
-    long snapshot = content.selectSnapshot(timestamp);
+    return createPoint(archive, content, content.selectSnapshot(timestamp), timestamp);
+  }
+
+  /** Returns the point whose ID ends backupId, or else another one at the same timestamp. */
+  static RestorePoint selectStartedPoint(Archive archive, String backupId) throws IOException {
+    long timestamp = requireNonNull(parseTimestamp(backupId));
+    ArchiveContent content = archive.listContent();
+    long newestSnapshot = content.selectSnapshot(timestamp);
+    for (long snapshot :
+        content
+            .getSnapshots()
+            .subSet(content.findCoverageStart(timestamp), true, newestSnapshot, false)) {
+      // mutation archive-started-point: replace condition with `false`
+      if (backupId.contains(archive.readManifest(snapshot).computeId())) {
+        return createPoint(archive, content, snapshot, timestamp);
+      }
+    }
+    return createPoint(archive, content, newestSnapshot, timestamp);
+  }
+
+  private static RestorePoint createPoint(
+      Archive archive, ArchiveContent content, long snapshot, long timestamp) throws IOException {
     return new RestorePoint(
         archive.getFullBackup(snapshot),
         archive.readManifest(snapshot),
@@ -117,7 +139,7 @@ final class RestorePoint implements AutoCloseable {
    */
   void prepareContent(Path temporaryDirectory, @Nullable String partitionPrefix, PrintWriter errors)
       throws IOException, InterruptedException {
-    manifest.verifyFiles(directory, errors);
+    verifyFullBackup(errors);
     if (archive == null) {
       return;
     }
@@ -150,6 +172,24 @@ final class RestorePoint implements AutoCloseable {
                     });
             return index;
           });
+    }
+  }
+
+  private void verifyFullBackup(PrintWriter errors) throws IOException, InterruptedException {
+    try {
+      manifest.verifyFiles(directory, errors);
+    } catch (CommandException | NoSuchFileException exception) {
+      long snapshot = Long.parseLong(manifest.snapshot());
+      ArchiveContent content = archive == null ? null : archive.listContent();
+      Long olderSnapshot = content == null ? null : content.getSnapshots().lower(snapshot);
+      if (content != null
+          && olderSnapshot != null
+          && content.findCoverageEnd(olderSnapshot) >= timestamp) {
+        errors.println(
+            "An older full backup can restore the same time. To use it, move %s out of the archive."
+                .formatted(directory));
+      }
+      throw exception;
     }
   }
 

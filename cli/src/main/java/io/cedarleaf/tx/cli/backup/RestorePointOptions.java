@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.cli.backup;
 
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The mixin for commands that read a continuous backup at one time. */
@@ -14,10 +14,5 @@ final class RestorePointOptions {
           "For a continuous backup: the last time to include, such as 2027-01-09T14:04:00Z, or a commit timestamp. Without an offset, the time is local. Default: the newest.")
   @Nullable Long timestamp;
 
-  @Option(
-      names = "--temporary-directory",
-      paramLabel = "DIRECTORY",
-      defaultValue = "${env:TMPDIR:-/tmp}",
-      description = "Holds a copy of the changes since the full backup before TIME.")
-  Path temporaryDirectory;
+  @Mixin TemporaryDirectoryOption temporary;
 }

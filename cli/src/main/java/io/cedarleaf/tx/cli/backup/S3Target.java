@@ -75,13 +75,13 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
-    return callStore("", () -> streamNames().sorted().toList());
+  public List<String> listFilesAfter(String startAfter) throws IOException {
+    return callStore("", () -> streamNames(startAfter).sorted().toList());
   }
 
   @Override
   public boolean isEmpty() throws IOException {
-    return callStore("", () -> streamNames().findAny().isEmpty());
+    return callStore("", () -> streamNames("").findAny().isEmpty());
   }
 
   @Override
@@ -107,9 +107,14 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
   }
 
   /** Omits the empty objects with which some tools mark a directory. */
-  private Stream<String> streamNames() {
+  private Stream<String> streamNames(String startAfter) {
     return client
-        .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))
+        .listObjectsV2Paginator(
+            request ->
+                request
+                    .bucket(bucket)
+                    .prefix(prefix)
+                    .startAfter(startAfter.isEmpty() ? null : prefix + startAfter))
         .contents()
         .stream()
         .filter(object -> !object.key().endsWith("/"))

@@ -32,7 +32,12 @@ interface Target {
   Target resolveDirectory(String name);
 
   /** Returns the paths of all files below this directory, relative to it and in order. */
-  List<String> listFiles() throws IOException;
+  default List<String> listFiles() throws IOException {
+    return listFilesAfter("");
+  }
+
+  /** Like listFiles, but only the paths above startAfter. */
+  List<String> listFilesAfter(String startAfter) throws IOException;
 
   boolean isEmpty() throws IOException;
 

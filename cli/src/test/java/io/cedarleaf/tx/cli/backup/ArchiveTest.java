@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.backup;
 
 import static io.cedarleaf.tx.cli.backup.BackupFixture.runCommand;
+import static io.cedarleaf.tx.cli.backup.BackupFixture.runOn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +19,14 @@ import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,9 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Reads an archive that the test writes, whose full backup is at timestamp 100. Needs no cluster.
- */
+/** Reads an archive that the test writes, whose full backup is at timestamp 100. */
 class ArchiveTest {
   private static final Key COUNTER = Steps.key("p", "counter");
   private static final Key LOG = Steps.key("p", "log");
@@ -197,6 +200,89 @@ class ArchiveTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "archive-started-point",
+      rule = "A rerun of a restore uses the full backup that it began with.")
+  void rerunKeepsItsFullBackup() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 140, createAdd(110));
+    String id = RestorePoint.selectPoint(archive.target(), null).computeId();
+    writeFullBackup(120, createCounter(110, 1));
+
+    assertThat(RestorePoint.selectStartedPoint(archive, id).computeId()).isEqualTo(id);
+  }
+
+  @Test
+  @DetectsMutation(name = "standby-overlap", rule = "A standby skips what an earlier file has.")
+  @DetectsMutation(
+      name = "standby-verification",
+      rule = "A promotion reads its files before it decides on its timestamp.")
+  void standbyReadsEachChangeOnceAndRefusesDamage() throws Exception {
+    writeFullBackup(createCounter(95, 1));
+    writeChanges(100, 105);
+    LocalCluster cluster = BackupFixture.createCluster(directory.resolve("standby"), 1, 1);
+    try {
+      cluster.start(LocalCluster.START_TIMEOUT);
+      runOn(cluster, "standby", "promote", path).assertFailure("is not a standby");
+      try (var connection =
+          new ClusterConnection(cluster.createClientOptions(), LocalCluster.START_TIMEOUT, 1)) {
+        new Standby(connection, archive, new PrintWriter(Writer.nullWriter()))
+            .loadShards(directory);
+      }
+      writeChanges(105, 120, createAdd(110));
+      writeChanges(107, 140, createAdd(110), createAdd(130));
+      writeChanges(140, 160, createAdd(150));
+      Path file = path.resolve(new ChangeFile(140, 160).formatName());
+      Files.writeString(file, "");
+      runOn(cluster, "standby", "promote", path).assertFailure(file + " is damaged");
+      Files.delete(file);
+      runOn(cluster, "standby", "promote", path).assertFailure(file + " is missing");
+      try (var connection =
+          new ClusterConnection(cluster.createClientOptions(), LocalCluster.START_TIMEOUT, 1)) {
+        assertThat(connection.describeShards()).noneMatch(MaintenanceState::getPromoting);
+        assertThat(
+                new Standby(connection, archive, new PrintWriter(Writer.nullWriter()))
+                    .promoteCluster(140L))
+            .isEqualTo(140);
+      }
+
+      assertThat(runOn(cluster, "get", "p", "counter").output()).contains("\"value\":\"3\"");
+    } finally {
+      cluster.kill();
+    }
+  }
+
+  @Test
+  @DetectsMutation(name = "archive-lease", rule = "A running full backup keeps its files.")
+  void deletesOnlyAbandonedFullBackups() throws Exception {
+    writeFullBackup();
+    archive.getFullBackup(200).writeFile(PageFile.formatName(0), "running");
+    archive.renewLease(200, 500);
+    archive.getFullBackup(400).writeFile(PageFile.formatName(0), "new");
+    List<String> expected = archive.target().listFiles();
+    archive.getFullBackup(110).writeFile(PageFile.formatName(0), "killed");
+    archive.getFullBackup(120).writeFile(PageFile.formatName(0), "killed");
+    archive.renewLease(120, 130);
+
+    archive.deleteAbandonedBackups(300);
+    assertThat(archive.target().listFiles()).isEqualTo(expected);
+  }
+
+  @Test
+  void olderFullBackupReplacesADamagedOne() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 140, createAdd(110));
+    writeFullBackup(120, createCounter(110, 1));
+    Path damaged = path.resolve(Archive.formatFullName(120));
+    Files.writeString(damaged.resolve(PageFile.formatName(0)), "");
+
+    runCommand("export", directory.resolve("out"), "--from", path)
+        .assertFailure("move " + damaged + " out of the archive");
+    Files.move(damaged, directory.resolve("damaged"));
+    assertThat(readRecords(140)).containsExactly(createCounter(110, 1));
+  }
+
+  @Test
   void keepsWhatTheOldestKeptTimeNeeds() {
     List<String> old =
         List.of(
@@ -256,7 +342,11 @@ class ArchiveTest {
   }
 
   private void writeFullBackup(KeyRecord... records) throws IOException {
-    Target target = archive.getFullBackup(100);
+    writeFullBackup(100, records);
+  }
+
+  private void writeFullBackup(long snapshot, KeyRecord... records) throws IOException {
+    Target target = archive.getFullBackup(snapshot);
     try (var writer = new PageFile.Writer(target, 0)) {
       for (KeyRecord record : records) {
         writer.writePage(BackupPage.newBuilder().addRecords(record).build());
@@ -265,14 +355,14 @@ class ArchiveTest {
               Manifest.FORMAT_VERSION,
               "cluster",
               "",
-              "100",
+              Long.toString(snapshot),
               0,
               0,
               List.of(writer.finishFile()),
               null)
           .write(target);
     }
-    archive.markComplete(100);
+    archive.markComplete(snapshot);
   }
 
   private void writeChanges(long start, long end, FeedTransaction... transactions)

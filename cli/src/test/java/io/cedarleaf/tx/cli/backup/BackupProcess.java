@@ -7,18 +7,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** A continuous backup in a process of its own. */
+/** A continuous backup, or a command that reads one, in a process of its own. */
 final class BackupProcess implements AutoCloseable {
   private final ProcessBuilder builder;
   private Process process;
 
   BackupProcess(LocalCluster cluster, List<String> jvmOptions, Object... arguments)
       throws IOException {
+    this(List.of("backup", "--continuous"), cluster, jvmOptions, arguments);
+  }
+
+  BackupProcess(
+      List<String> subcommand, LocalCluster cluster, List<String> jvmOptions, Object... arguments)
+      throws IOException {
     List<String> options = new ArrayList<>(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     options.addAll(jvmOptions);
     List<String> command = JavaCommands.createJavaCommand(options);
-    command.addAll(
-        List.of("backup", "--continuous", "--endpoints", String.join(",", cluster.getEndpoints())));
+    command.addAll(subcommand);
+    command.addAll(List.of("--endpoints", String.join(",", cluster.getEndpoints())));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     process = builder.start();
@@ -28,6 +34,10 @@ final class BackupProcess implements AutoCloseable {
   void restart() throws IOException {
     close();
     process = builder.start();
+  }
+
+  boolean isRunning() {
+    return process.isAlive();
   }
 
   @Override

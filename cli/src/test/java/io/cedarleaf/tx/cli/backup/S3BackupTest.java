@@ -14,6 +14,8 @@ import io.cedarleaf.tx.cli.operator.Ports;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.testing.Conditions;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +40,7 @@ class S3BackupTest {
   @TempDir Path directory;
   private final List<LocalCluster> clusters = new ArrayList<>();
   private Process server;
+  private URI endpoint;
   private String endpointOption;
 
   @BeforeEach
@@ -65,7 +68,7 @@ class S3BackupTest {
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("weed.log").toFile())
             .start();
-    URI endpoint = URI.create("http://127.0.0.1:" + firstPort);
+    endpoint = URI.create("http://127.0.0.1:" + firstPort);
     endpointOption = "--s3-endpoint=" + endpoint;
     var target = (S3Target) S3Target.openTarget("s3://backups", endpoint, "us-east-1");
     Conditions.waitUntil(WAIT_TIMEOUT, () -> tryWriteFile(target));
@@ -81,7 +84,7 @@ class S3BackupTest {
   }
 
   @Test
-  void restoresTheNewestTimeOfAContinuousBackup() throws Exception {
+  void restoresAndFollowsTheNewestTimeOfAContinuousBackup() throws Exception {
     LocalCluster source = startCluster("source", 1);
     List<String> jvmOptions =
         CREDENTIALS.entrySet().stream().map(property -> "-D" + property).toList();
@@ -95,8 +98,14 @@ class S3BackupTest {
             List.of(Steps.put(Steps.key("note", item), ByteString.copyFrom(value), Versions.ANY)));
       }
     }
+    LocalCluster standby = startCluster("standby", 2);
     try (var _ = new BackupProcess(source, jvmOptions, URL, endpointOption)) {
       waitUntilRestorable(0);
+      try (var connection = new ClusterConnection(standby.createClientOptions(), WAIT_TIMEOUT, 1)) {
+        Archive archive = Archive.openArchive(S3Target.openTarget(URL, endpoint, "us-east-1"));
+        new Standby(connection, archive, new PrintWriter(Writer.nullWriter()))
+            .loadShards(directory);
+      }
       waitUntilRestorable(
           runOn(source, "add", "counter", "--delta=7")
               .parseJson()
@@ -110,7 +119,13 @@ class S3BackupTest {
     runCommand("backup", "--verify", "--json", URL, endpointOption).parseJson();
     LocalCluster target = startCluster("target", 2);
     runOn(target, "restore", URL, endpointOption).parseJson();
-    try (var client = CedartxClient.connect(target.createClientOptions()).asBlocking()) {
+    checkContent(target, value);
+    runOn(standby, "standby", "promote", URL, endpointOption).parseJson();
+    checkContent(standby, value);
+  }
+
+  private static void checkContent(LocalCluster cluster, byte[] value) {
+    try (var client = CedartxClient.connect(cluster.createClientOptions()).asBlocking()) {
       ReadResult result = client.read(List.of(Steps.key("note", "c"), Steps.key("counter", "")));
       assertThat(result.getRecords(0).getValue().equals(ByteString.copyFrom(value))).isTrue();
       assertThat(result.getRecords(1).getCounter()).isEqualTo(7);

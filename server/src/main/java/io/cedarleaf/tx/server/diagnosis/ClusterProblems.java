@@ -181,7 +181,24 @@ public final class ClusterProblems {
                   + " with 'cedartx cluster recover --accept-data-loss --keep-node ID'.")
               .formatted(formatGroups(inconsistentGroups, groups.size() - 1)));
     }
-    List<GroupSummary> restoringGroups = groups.stream().filter(GroupSummary::restoring).toList();
+    long standbyLagMillis =
+        groups.stream().mapToLong(GroupSummary::standbyLagMillis).max().orElse(0);
+    if (standbyLagMillis > 0) {
+      problems.add(
+          "Standby: %d s behind. It refuses data requests until 'cedartx standby promote'."
+              .formatted(standbyLagMillis / 1000));
+    }
+    List<GroupSummary> fencedGroups = groups.stream().filter(GroupSummary::fenced).toList();
+    if (!fencedGroups.isEmpty()) {
+      problems.add(
+          ("Not serving: %s. They are fenced for a switchover. Use the promoted standby, or run"
+                  + " 'cedartx standby unfence' if none was promoted.")
+              .formatted(formatGroups(fencedGroups, groups.size() - 1)));
+    }
+    List<GroupSummary> restoringGroups =
+        groups.stream()
+            .filter(group -> group.restoring() && group.standbyLagMillis() == 0)
+            .toList();
     if (!restoringGroups.isEmpty()) {
       problems.add(
           ("Not serving: %s. A restore from a backup has not finished. If it was interrupted, run"

@@ -95,6 +95,8 @@ public record ClusterStatus(
    * @param cutLinks the pairs of healthy replicas that have no direct connection
    * @param damagedNodeIds the replicas that have lost data or are damaged, and await their repair
    * @param restoring a restore from a backup has begun on this shard and has not finished
+   * @param standbyLagMillis 0 unless this shard is a standby, which also counts as restoring
+   * @param fenced a switchover has fenced this shard
    * @param inconsistent the replicas have different data, and no majority agrees
    * @param oracleUnreachable the timestamp oracle serves, but does not answer the leader's node
    * @param diskBlocked the leader, or every majority of the voters, needs a disk that is blocked
@@ -115,12 +117,14 @@ public record ClusterStatus(
       long stagedIntentCount,
       long openTransactionCount,
       boolean restoring,
+      long standbyLagMillis,
+      boolean fenced,
       boolean inconsistent,
       boolean oracleUnreachable,
       boolean diskBlocked) {
     public boolean acceptsRequests() {
       // mutation operator-blocked-disk-serving: delete `&& !diskBlocked`
-      return leaderId != null && !restoring && !oracleUnreachable && !diskBlocked;
+      return leaderId != null && !restoring && !fenced && !oracleUnreachable && !diskBlocked;
     }
   }
 
@@ -288,6 +292,8 @@ public record ClusterStatus(
         status.getStagedIntentCount(),
         status.getOpenTransactionCount(),
         status.getRestoring(),
+        status.getStandbyLagMillis(),
+        status.getFenced(),
         replicas.values().stream().anyMatch(ReplicaStatus::getInconsistent),
         leader.isPresent()
             && isOracleUnreachable(requireNonNull(statuses.get(leaderId)), metadataReplicas),

@@ -77,6 +77,10 @@ final class ReportMetrics {
               "Age of the oldest acknowledged position of a change feed",
               r -> r.getFeedLagMillis() / 1e3),
           new ReplicaGauge(
+              "standby_lag_seconds",
+              "Age of the newest time up to which a standby has every commit",
+              r -> r.getStandbyLagMillis() / 1e3),
+          new ReplicaGauge(
               "expired_feeds",
               "Change feeds that have expired and are not deleted",
               ReplicaStatus::getExpiredFeedCount),

@@ -213,6 +213,12 @@ public final class Coordinator {
       request.responder.sendNotLeader(-1);
       return false;
     }
+    // mutation standby-fence-commit: replace condition with `false`
+    if (leadership.state.maintenance.isFenced()) {
+      leadership.sendRefusal(
+          request.responder, RefusalCode.UNAVAILABLE, leadership.describeFence());
+      return false;
+    }
     try {
       StagedTransaction open = records.findOpenRecord(status);
       DiskShortage shortage = leadership.log.getDiskShortage();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
@@ -257,6 +258,12 @@ public final class StatusTable {
     }
     if (isExpired(status)) {
       callback.accept(Messages.EXPIRED);
+      return;
+    }
+    // The standby would lack this abort, and could commit a delayed copy of the transaction.
+    // mutation standby-fence-abort: replace condition with `false`
+    if (leadership.state.maintenance.isFenced()) {
+      callback.accept(Messages.createRefusal(RefusalCode.UNAVAILABLE, leadership.describeFence()));
       return;
     }
     // mutation transaction-one-final-record: replace condition with `true`

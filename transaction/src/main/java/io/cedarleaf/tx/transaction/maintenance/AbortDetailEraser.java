@@ -32,7 +32,7 @@ public final class AbortDetailEraser {
   public void tick() {
     if (stepRunning
         || !leadership.context.hasPassed(nextStepNanos)
-        || leadership.state.maintenance.isRestoring()) {
+        || leadership.state.maintenance.isLoading()) {
       return;
     }
     stepRunning = true;

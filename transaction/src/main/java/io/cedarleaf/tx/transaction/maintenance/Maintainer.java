@@ -6,6 +6,8 @@ import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.SlotSet;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.ChangeBatch;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
@@ -32,7 +34,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** A leader's handling of maintenance requests. It keeps no state between them. */
+/** A leader's handling of maintenance requests. */
 public final class Maintainer {
   private static final int MAX_PIN_COUNT = 64;
 
@@ -41,15 +43,29 @@ public final class Maintainer {
 
   private final Leadership leadership;
   private final MaintenanceTable table;
+  private final ChangeReplayer replayer;
 
   public Maintainer(Leadership leadership) {
     this.leadership = leadership;
     this.table = leadership.state.maintenance;
+    this.replayer = new ChangeReplayer(leadership);
   }
 
-  /** Returns whether call must not run, because the shard has only part of a backup. */
-  public boolean refuseIfRestoring(TransactionMessage message, Responder responder) {
+  /**
+   * Returns whether call must not run, because the shard is fenced or has only part of a backup.
+   */
+  public boolean refuseIfNotServing(TransactionMessage message, Responder responder) {
     Call call = message.getCall();
+    // The promoted standby may have newer data. A decided transaction still gets its outcome.
+    // mutation standby-fence-read: replace `table.isFenced()` with `false`
+    if (table.isFenced()
+        && (message.getType() == MessageType.READ
+            || call.getRequest().hasScan()
+            || call.getRequest().hasStage()
+            || call.getRequest().hasInspect())) {
+      leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, leadership.describeFence());
+      return true;
+    }
     if (!table.isRestoring()
         || call.hasProbe()
         || call.hasSplit()
@@ -98,10 +114,13 @@ public final class Maintainer {
         } else if (restore.hasFinish()) {
           leadership.timestampClient.fetchTimestamp(
               isActive, oracleTimestamp -> finishRestore(restore, oracleTimestamp, responder));
+        } else if (restore.hasApply()) {
+          applyBatch(restore, responder);
         } else if (checkPage(restore.getLoad(), responder)) {
           proposeCommand(Command.newBuilder().setRestore(restore), responder);
         }
       }
+      case RAISE_FENCE_EPOCH -> raiseFenceEpoch(request.getRaiseFenceEpoch(), responder);
       case SET_RETENTION_SECONDS ->
           proposeCommand(
               Command.newBuilder().setSetRetentionSeconds(request.getSetRetentionSeconds()),
@@ -285,6 +304,42 @@ public final class Maintainer {
     }
   }
 
+  /** Like beginRestore, it ends this leader's running commits, so no final record follows it. */
+  private void raiseFenceEpoch(long epoch, Responder responder) {
+    proposeCommand(Command.newBuilder().setRaiseFenceEpoch(epoch), responder);
+    // mutation standby-fence-new-leader: replace condition with `false`
+    if (epoch > table.getState().getFenceEpoch()) {
+      leadership.proposals.closeQueue();
+    }
+  }
+
+  private void applyBatch(RestoreRequest request, Responder responder) {
+    ChangeBatch batch = request.getApply();
+    DiskShortage shortage = leadership.log.getDiskShortage();
+    if (!request.getBackupId().equals(table.getState().getBackupId())) {
+      sendState(responder);
+    } else if (shortage != null && !table.getState().getPromoting()) {
+      leadership.sendRefusal(
+          responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
+    } else if (batch.getTransactionsList().stream().allMatch(this::belongsToShard)) {
+      replayer.replayBatch(batch, () -> sendState(responder));
+    } else {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "apply has content outside shard %d".formatted(leadership.shard));
+    }
+  }
+
+  private boolean belongsToShard(FeedTransaction transaction) {
+    ProtocolContext context = leadership.context;
+    return (!transaction.hasOutcome()
+            || context.getHomeShard(transaction.getOutcome().getId()) == leadership.shard)
+        && transaction.getChangesList().stream()
+            .allMatch(
+                change -> context.getShard(change.getKey().getPartition()) == leadership.shard);
+  }
+
   private void finishRestore(RestoreRequest request, long oracleTimestamp, Responder responder) {
     long horizon = request.getFinish().getHorizon();
     if (horizon > oracleTimestamp || horizon <= table.getState().getBackupSnapshot()) {
@@ -345,6 +400,10 @@ public final class Maintainer {
   }
 
   private String describeRestore() {
+    if (table.isStandby()) {
+      return "shard %d belongs to a standby cluster, which serves only after 'cedartx standby promote'"
+          .formatted(leadership.shard);
+    }
     return "shard %d is being restored from a backup; if the restore was interrupted, run it again"
         .formatted(leadership.shard);
   }

@@ -65,7 +65,7 @@ public final class OutcomePurger {
     long finishCount = leadership.state.getFinishCount() - lastFinishCount;
     lastFinishCount += finishCount;
     MaintenanceState state = leadership.state.maintenance.getState();
-    if (state.getRetentionSeconds() == 0 || state.getRestoring()) {
+    if (state.getRetentionSeconds() == 0 || leadership.state.maintenance.isLoading()) {
       return;
     }
     advanceHorizon(state);

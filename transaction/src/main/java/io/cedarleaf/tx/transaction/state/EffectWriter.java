@@ -2,7 +2,9 @@ package io.cedarleaf.tx.transaction.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -47,7 +49,12 @@ public final class EffectWriter extends AppendBuffer {
 
   /** Must directly precede the value. */
   public void writeExpiry(EncodedKey key, Duration ttl) {
-    beginEffect(EffectType.EXPIRY, key, Timestamps.toInterval(ttl));
+    writeExpiry(key, Timestamps.toInterval(ttl));
+  }
+
+  /** ttlInterval is the difference between expires_at and the commit timestamp. */
+  public void writeExpiry(EncodedKey key, long ttlInterval) {
+    beginEffect(EffectType.EXPIRY, key, ttlInterval);
     finishEffect(buffer, 0, 0);
   }
 
@@ -117,6 +124,14 @@ public final class EffectWriter extends AppendBuffer {
 
   private void finishEffect(DirectBuffer value, int valueOffset, int valueLength) {
     length = encoder.putValue(value, valueOffset, valueLength).limit();
+  }
+
+  /** Like takeEffects, but returns a copy of the encoded list. */
+  public ByteString takeBytes() {
+    byte[] bytes = new byte[length];
+    buffer.getBytes(0, bytes);
+    clear();
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   /**

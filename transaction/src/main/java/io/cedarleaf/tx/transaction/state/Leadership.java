@@ -238,6 +238,10 @@ public final class Leadership {
         .formatted(shard);
   }
 
+  public String describeFence() {
+    return "shard %d is fenced for a switchover; use the promoted standby cluster".formatted(shard);
+  }
+
   public Outcome createExpiryAbort(long snapshot) {
     return Messages.createAbort(AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED)
         .setMessage(describeExpiry(snapshot))

@@ -1,12 +1,17 @@
 package io.cedarleaf.tx.transaction.state;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
+import io.cedarleaf.tx.api.proto.StandbyStart;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.key.EncodedKey;
@@ -15,10 +20,13 @@ import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.transaction.proto.Pin;
+import io.cedarleaf.tx.transaction.proto.ReplayCommand;
 import io.cedarleaf.tx.transaction.runtime.Protos;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** A shard's replicated state for backup, restore and outcome retention. */
+/** A shard's replicated state for backup, restore, standby, fence and outcome retention. */
 public final class MaintenanceTable {
   private static final int STATE_TABLE = 6;
 
@@ -39,6 +47,37 @@ public final class MaintenanceTable {
     return state.getRestoring();
   }
 
+  /** Returns whether the shard may have only part of a backup's pages. */
+  public boolean isLoading() {
+    return state.getRestoring() && !state.hasStandbyPosition();
+  }
+
+  public boolean isStandby() {
+    return state.getRestoring() && state.hasStandbyPosition();
+  }
+
+  public boolean isFenced() {
+    return state.getFenceEpoch() % 2 == 1;
+  }
+
+  /** Returns the age of the standby's position at epochMicros, or 0 if this is no standby. */
+  public long computeStandbyLagMillis(long epochMicros) {
+    long timestamp = state.getStandbyPosition().getCommitTimestamp();
+    return isStandby()
+        ? Math.max(1, (epochMicros - Timestamps.toEpochMicros(timestamp)) / 1000)
+        : 0;
+  }
+
+  /** Returns whether the changes from start to below end are the next that the shard may apply. */
+  public boolean acceptsChanges(EntryPosition start, EntryPosition end) {
+    // mutation standby-position: replace `!state.getStandbyPosition().equals(start)` with `false`
+    if (!isStandby() || !state.getStandbyPosition().equals(start)) {
+      return false;
+    }
+    // mutation standby-promotion-bound: replace statement with `return true;`
+    return !state.getPromoting() || EntryPositions.ORDER.compare(end, getPromotionBound()) <= 0;
+  }
+
   boolean isRestored() {
     return !state.getRestoring() && !state.getBackupId().isEmpty();
   }
@@ -53,6 +92,13 @@ public final class MaintenanceTable {
 
   void markWritten() {
     state.setWritten(true);
+  }
+
+  void raiseFenceEpoch(long epoch) {
+    // The attempts of the leader that replaces the proposer need other sequence numbers.
+    state.setBeginCount(state.getBeginCount() + 1);
+    // mutation standby-fence-epoch: replace `Math.max(state.getFenceEpoch(), epoch)` with `epoch`
+    state.setFenceEpoch(Math.max(state.getFenceEpoch(), epoch));
   }
 
   void setRetention(long seconds) {
@@ -105,6 +151,13 @@ public final class MaintenanceTable {
     if (!state.getRestoring() || !state.getBackupId().equals(command.getBackupId())) {
       return 0;
     }
+    if (command.hasFollow()) {
+      applyFollow(command.getFollow());
+      return 0;
+    }
+    if (isStandby()) {
+      return applyToStandby(command);
+    }
     if (command.hasLoad()) {
       markWritten();
       // mutation index-repeated-page: delete statement
@@ -112,15 +165,83 @@ public final class MaintenanceTable {
       command.getLoad().getRecordsList().forEach(this::writeRecord);
       command.getLoad().getOutcomesList().forEach(this::writeOutcome);
     } else if (command.hasFinish()) {
-      state.setRestoring(false);
-      advanceOutcomeHorizon(command.getFinish().getOutcomeHorizonMillis());
-      if (command.getFinish().hasRetentionSeconds()) {
-        setRetention(command.getFinish().getRetentionSeconds());
-      }
-    } else if (!state.getWritten()) {
+      applyFinish(command.getFinish());
+    } else if (command.hasCancel() && !state.getWritten()) {
       state.clearRestoring().clearBackupId().clearBackupSnapshot();
     }
     return command.getFinish().getHorizon();
+  }
+
+  /** Applies command, unless the shard has moved since the leader evaluated it. */
+  void applyReplay(ReplayCommand command, CommitApplier commitApplier) {
+    if (!acceptsChanges(command.getStart(), command.getEnd())) {
+      return;
+    }
+    var effects = new EffectList();
+    for (ReplayCommand.Commit commit : command.getCommitsList()) {
+      effects.wrap(
+          new UnsafeBuffer(commit.getEffects().toByteArray()), 0, commit.getEffects().size());
+      TransactionId id = commit.getId();
+      commitApplier.applyEffects(
+          effects, commit.getTimestamp(), id.getHigh(), id.getLow(), ValueSlice.NO_LOG_POSITION);
+    }
+    for (ReplayCommand.Fold fold : command.getFoldsList()) {
+      store.foldCounter(EncodedKey.parseBytes(fold.getKey()), fold.getTimestamp(), fold.getTotal());
+    }
+    // mutation standby-outcomes: delete statement
+    command.getOutcomesList().forEach(this::writeOutcome);
+    state.setStandbyPosition(command.getEnd());
+    // A standby serves no read, so it needs only each key's newest state.
+    long horizon = command.getEnd().getCommitTimestamp() - 1;
+    // mutation standby-garbage: delete statement
+    store.collectGarbage(horizon, horizon);
+  }
+
+  private void applyFollow(StandbyStart start) {
+    markWritten();
+    if (!state.hasStandbyPosition()) {
+      state.setStandbyPosition(FeedPosition.createBoundAbove(start.getTimestamp()));
+    }
+    advanceOutcomeHorizon(start.getOutcomeHorizonMillis());
+    setRetention(start.getRetentionSeconds());
+  }
+
+  /** Like applyRestore. It ignores a delayed load, which would bring back replaced records. */
+  private long applyToStandby(RestoreRequest command) {
+    // mutation standby-delayed-load: insert
+    // `command.getLoad().getRecordsList().forEach(this::writeRecord);`
+    if (command.hasPromoteTimestamp()) {
+      state.setPromoting(true);
+      long timestamp = command.getPromoteTimestamp();
+      // mutation standby-one-promotion: delete `&& state.getPromotionTimestamp() == 0`
+      if (timestamp != 0 && state.getPromotionTimestamp() == 0) {
+        int residue = Timestamps.getResidue(state.getBackupSnapshot());
+        state.setPromotionTimestamp(timestamp);
+        // mutation standby-promotion-snapshot: delete statement
+        state.setBackupSnapshot(Timestamps.findOracleTimestampAbove(timestamp, residue));
+      }
+      return 0;
+    }
+    // mutation standby-early-finish: replace
+    // `!state.getStandbyPosition().equals(getPromotionBound())`
+    // with `false`
+    if (!command.hasFinish() || !state.getStandbyPosition().equals(getPromotionBound())) {
+      return 0;
+    }
+    applyFinish(command.getFinish());
+    return command.getFinish().getHorizon();
+  }
+
+  private EntryPosition getPromotionBound() {
+    return FeedPosition.createBoundAbove(state.getPromotionTimestamp());
+  }
+
+  private void applyFinish(RestoreFinish finish) {
+    state.setRestoring(false);
+    advanceOutcomeHorizon(finish.getOutcomeHorizonMillis());
+    if (finish.hasRetentionSeconds()) {
+      setRetention(finish.getRetentionSeconds());
+    }
   }
 
   /** Writes the same rows each time, so a page may be loaded repeatedly and in any order. */

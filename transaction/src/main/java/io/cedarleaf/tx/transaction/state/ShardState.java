@@ -178,7 +178,7 @@ public final class ShardState {
       if (!admitRecord(id.getHigh(), id.getLow())) {
         return false;
       }
-    } else if (command.hasRestore() && maintenance.isRestoring()) {
+    } else if (command.hasRestore() && maintenance.isLoading()) {
       // mutation deletion-restored-abort-details: delete statement
       abortDetails.restartScan();
     }
@@ -204,6 +204,8 @@ public final class ShardState {
         // mutation condition-restore: replace `restoreHorizon` with `0`
         tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
       }
+      case REPLAY -> maintenance.applyReplay(command.getReplay(), commitApplier);
+      case RAISE_FENCE_EPOCH -> maintenance.raiseFenceEpoch(command.getRaiseFenceEpoch());
       case EXPAND_RANGE -> commitApplier.applyExpansion(command.getExpandRange());
       case FEED -> feeds.applyCommand(command.getFeed(), Math.max(horizon, newestCommitTimestamp));
       case SPLIT -> splits.applyCommand(command.getSplit());

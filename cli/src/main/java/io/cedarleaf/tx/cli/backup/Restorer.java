@@ -1,0 +1,170 @@
+package io.cedarleaf.tx.cli.backup;
+
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.RestoreFinish;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.wire.MaintenanceValidator;
+import io.cedarleaf.tx.cli.common.CommandException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+
+/** The requests of one restore, which its ID tells from others. Each is safe to repeat. */
+final class Restorer {
+  /** The total of one file's buffers, of which there is one for each shard. */
+  private static final int BUFFER_BYTES = 16 << 20;
+
+  private static final int LOAD_BYTES = 512 << 10;
+
+  private final ClusterConnection connection;
+  private final String backupId;
+  private final PrintWriter errors;
+
+  Restorer(ClusterConnection connection, String backupId, PrintWriter errors) {
+    this.connection = connection;
+    this.backupId = backupId;
+    this.errors = errors;
+  }
+
+  /** Verifies point, stops the service of every shard, and loads them. */
+  void loadPoint(RestorePoint point, Path temporaryDirectory)
+      throws IOException, InterruptedException {
+    point.prepareContent(temporaryDirectory, null, errors);
+    var begin = RestoreRequest.newBuilder().setBeginSnapshot(point.computeSnapshot());
+    checkEmpty(connection.broadcast(createRequest(begin)));
+    loadFiles(point);
+  }
+
+  /** Resumes the service of every shard, and returns their states. */
+  List<MaintenanceState> finishRestore(RestoreFinish.Builder finish)
+      throws IOException, InterruptedException {
+    finish.setHorizon(connection.describeShards().getFirst().getOracleTimestamp());
+    return sendToAllShards(RestoreRequest.newBuilder().setFinish(finish));
+  }
+
+  List<MaintenanceState> sendToAllShards(RestoreRequest.Builder restore)
+      throws IOException, InterruptedException {
+    List<MaintenanceState> states = connection.broadcast(createRequest(restore));
+    states.forEach(this::checkOwnership);
+    return states;
+  }
+
+  MaintenanceState sendToShard(int shard, RestoreRequest.Builder restore)
+      throws InterruptedException {
+    MaintenanceState state =
+        connection.executeMaintenance(shard, createRequest(restore)).getMaintenanceState();
+    checkOwnership(state);
+    return state;
+  }
+
+  boolean isFinished(MaintenanceState state) {
+    return state.getBackupId().equals(backupId) && !state.getRestoring();
+  }
+
+  /** Throws unless every shard is empty or belongs to this restore. */
+  void checkEmpty(List<MaintenanceState> states) throws IOException, InterruptedException {
+    for (int shard = 0; shard < states.size(); shard++) {
+      MaintenanceState state = states.get(shard);
+      if (state.getBackupId().equals(backupId)
+          || (state.getBackupId().isEmpty() && !state.getWritten())) {
+        continue;
+      }
+      // No load has started, because that needs every shard.
+      if (states.stream().anyMatch(other -> other.getBackupId().equals(backupId))) {
+        connection.broadcast(createRequest(RestoreRequest.newBuilder().setCancel(true)));
+      }
+      throw new CommandException(
+          state.getRestoring()
+              ? "the cluster is being restored from another backup, or is a standby: %s; finish that restore, or create a new cluster"
+                  .formatted(state.getBackupId())
+              : "the cluster is not empty: shard %d has been written to; restore needs a new cluster"
+                  .formatted(shard));
+    }
+  }
+
+  private void checkOwnership(MaintenanceState state) {
+    if (!state.getBackupId().equals(backupId)) {
+      throw new CommandException("another command canceled the restore; run it again");
+    }
+  }
+
+  private void loadFiles(RestorePoint point) throws IOException, InterruptedException {
+    try (var progress = new Progress(errors, "restore", point.getShardCount())) {
+      ClusterConnection.runTasks(
+          point.getShardCount(),
+          connection.parallelism,
+          index -> {
+            var loader = new FileLoader(progress);
+            point.readShard(index, loader);
+            loader.flushBuffers();
+            progress.finishShard();
+            return index;
+          });
+    }
+  }
+
+  private MaintenanceRequest.Builder createRequest(RestoreRequest.Builder restore) {
+    return MaintenanceRequest.newBuilder().setRestore(restore.setBackupId(backupId));
+  }
+
+  /** Regroups one file's content by the shards of the new cluster. */
+  private final class FileLoader implements PinnedSnapshot.PageConsumer {
+    private final Progress progress;
+    private final BackupPage.Builder[] buffers;
+    private final int[] bufferBytes;
+
+    FileLoader(Progress progress) {
+      this.progress = progress;
+      this.buffers = new BackupPage.Builder[connection.getShardCount()];
+      this.bufferBytes = new int[buffers.length];
+      Arrays.setAll(buffers, _ -> BackupPage.newBuilder());
+    }
+
+    @Override
+    public void acceptPage(BackupPage page) throws InterruptedException {
+      for (KeyRecord keyRecord : page.getRecordsList()) {
+        int shard = connection.getShardMap().getShard(keyRecord.getKey().getPartition());
+        for (KeyRecord part : LogSplitter.splitRecord(keyRecord, LOAD_BYTES)) {
+          buffers[shard].addRecords(part);
+          flushIfFull(
+              shard,
+              part.getSerializedSize()
+                  + Math.toIntExact(MaintenanceValidator.measureEntryKeyBytes(part)));
+        }
+      }
+      for (StoredOutcome outcome : page.getOutcomesList()) {
+        int shard = connection.getShardMap().getHomeShard(outcome.getId());
+        buffers[shard].addOutcomes(outcome);
+        flushIfFull(shard, outcome.getSerializedSize());
+      }
+      progress.addPage(page);
+    }
+
+    void flushBuffers() throws InterruptedException {
+      for (int shard = 0; shard < buffers.length; shard++) {
+        if (bufferBytes[shard] > 0) {
+          flushBuffer(shard);
+        }
+      }
+    }
+
+    private void flushIfFull(int shard, int addedBytes) throws InterruptedException {
+      bufferBytes[shard] += addedBytes;
+      if (bufferBytes[shard] >= Math.min(BUFFER_BYTES / buffers.length, LOAD_BYTES)) {
+        flushBuffer(shard);
+      }
+    }
+
+    private void flushBuffer(int shard) throws InterruptedException {
+      sendToShard(shard, RestoreRequest.newBuilder().setLoad(buffers[shard]));
+      buffers[shard].clear();
+      bufferBytes[shard] = 0;
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.cedarleaf.tx.cli.backup;
+
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.OutputOptions;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands for a standby cluster and a switchover. */
+@Command(
+    name = "standby",
+    description = "Keep a second cluster in step with a continuous backup, and switch to it.",
+    subcommands = {
+      StandbyCommand.Follow.class,
+      StandbyCommand.Promote.class,
+      StandbyCommand.Fence.class,
+      StandbyCommand.Unfence.class
+    })
+public final class StandbyCommand {
+  private record Report(String clusterId, String timestamp, String time) {}
+
+  private StandbyCommand() {}
+
+  abstract static class ArchiveSubcommand implements Callable<Integer> {
+    @Mixin OutputOptions output;
+    @Mixin private ConnectionOptions connectionOptions;
+    @Mixin private TargetOptions targetOptions;
+
+    @Parameters(
+        paramLabel = "TARGET",
+        description = "The directory or s3://BUCKET/PREFIX of the primary's continuous backup.")
+    private String location;
+
+    abstract void runCommand(ClusterConnection connection, Archive archive)
+        throws IOException, InterruptedException;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Archive archive = Archive.openArchive(targetOptions.openTarget(location));
+      try (ClusterConnection connection = connectionOptions.connect()) {
+        runCommand(connection, archive);
+      }
+      return 0;
+    }
+
+    /** format has placeholders for the cluster ID and the time. */
+    void printReport(ClusterConnection connection, long timestamp, String format) {
+      var report =
+          new Report(
+              connection.map.getClusterId(),
+              Long.toString(timestamp),
+              ArchiveContent.formatTime(timestamp));
+      output.printResult(report, format.formatted(report.clusterId, report.time));
+    }
+  }
+
+  @Command(
+      name = "follow",
+      description =
+          "On a new cluster: load TARGET, and keep applying it until a promotion. Run it again to resume.")
+  static final class Follow extends ArchiveSubcommand {
+    @Mixin private TemporaryDirectoryOption temporary;
+
+    @Override
+    void runCommand(ClusterConnection connection, Archive archive) throws InterruptedException {
+      var standby = new Standby(connection, archive, output.getErr());
+      standby.followArchive(temporary.directory);
+      output.printResult(
+          Map.of("promoted", standby.isPromoted()),
+          standby.isPromoted()
+              ? "The standby has been promoted."
+              : "A promotion has begun. If it was interrupted, run 'cedartx standby promote' again.");
+    }
+  }
+
+  @Command(
+      name = "promote",
+      description =
+          "On the standby: apply the rest of TARGET, and start serving. If interrupted, run it again.")
+  static final class Promote extends ArchiveSubcommand {
+    @Option(
+        names = "--at",
+        paramLabel = "TIME",
+        converter = TimeConverter.class,
+        description =
+            "The last time to include, which the standby must not have passed. Default: the newest.")
+    private @Nullable Long maxTimestamp;
+
+    @Override
+    void runCommand(ClusterConnection connection, Archive archive)
+        throws IOException, InterruptedException {
+      printReport(
+          connection,
+          new Standby(connection, archive, output.getErr()).promoteCluster(maxTimestamp),
+          "Cluster %s serves, and has every commit of the old primary up to %s.");
+    }
+  }
+
+  @Command(
+      name = "fence",
+      description =
+          "On the primary, for a planned switchover: stop serving, and wait until TARGET has every commit.")
+  static final class Fence extends ArchiveSubcommand {
+    /** The archive of an idle cluster trails it by up to 12 s. */
+    private static final Duration MAX_ARCHIVE_LAG = Duration.ofSeconds(30);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    @Override
+    void runCommand(ClusterConnection connection, Archive archive)
+        throws IOException, InterruptedException {
+      if (!archive.clusterId().equals(connection.map.getClusterId())) {
+        throw new CommandException(
+            "%s is the backup of cluster %s, but this is cluster %s; pass the --endpoints of the primary"
+                .formatted(archive.target(), archive.clusterId(), connection.map.getClusterId()));
+      }
+      long end = archive.readNewestFile().end();
+      if (connection.fetchTimestamp() - end > Timestamps.toInterval(MAX_ARCHIVE_LAG)) {
+        throw new CommandException(
+            "%s is more than %d s behind, so nothing was changed; start 'cedartx backup --continuous', and let it catch up"
+                .formatted(archive.target(), MAX_ARCHIVE_LAG.toSeconds()));
+      }
+      setFence(connection, /* isFenced= */ true);
+      long timestamp = connection.fetchTimestamp();
+      long startNanos = System.nanoTime();
+      while (archive.readNewestFile().end() < timestamp) {
+        if (connection.hasTimedOut(startNanos)) {
+          throw new CommandException(
+              "the cluster is fenced, but %s still lacks its last commits; check 'cedartx backup --continuous' and run this again, or run 'cedartx standby unfence'"
+                  .formatted(archive.target()));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+      printReport(
+          connection,
+          timestamp,
+          "Cluster %s is fenced since %s, and the archive has all of its commits. Now promote the standby.");
+    }
+  }
+
+  @Command(
+      name = "unfence",
+      description = "On a fenced primary: serve again. Only if no standby has been promoted.")
+  static final class Unfence implements Callable<Integer> {
+    @Mixin private ConnectionOptions connectionOptions;
+    @Mixin private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (ClusterConnection connection = connectionOptions.connect()) {
+        setFence(connection, /* isFenced= */ false);
+      }
+      output.printResult(Map.of("fenced", false), "The cluster is not fenced.");
+      return 0;
+    }
+  }
+
+  /** Each change has a higher epoch, so a delayed request of an earlier one has no effect. */
+  private static void setFence(ClusterConnection connection, boolean isFenced)
+      throws IOException, InterruptedException {
+    long highestEpoch =
+        connection.describeShards().stream()
+            .mapToLong(MaintenanceState::getFenceEpoch)
+            .max()
+            .orElseThrow();
+    long epoch = highestEpoch + ((highestEpoch % 2 == 1) == isFenced ? 0 : 1);
+    if (epoch != 0
+        && connection.broadcast(MaintenanceRequest.newBuilder().setRaiseFenceEpoch(epoch)).stream()
+            .anyMatch(state -> state.getFenceEpoch() != epoch)) {
+      throw new CommandException("another command has changed the fence meanwhile; run this again");
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package io.cedarleaf.tx.cli.backup;
+
+import static io.cedarleaf.tx.cli.backup.BackupFixture.createCluster;
+import static io.cedarleaf.tx.cli.backup.BackupFixture.runOn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.testing.Conditions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A primary under a load of saves, its continuous backup and its standby, as real processes. */
+class StandbyClusterTest {
+  private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+  private static final int WRITER_COUNT = 4;
+
+  @TempDir Path directory;
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final Map<Request, Outcome> outcomesBySave = new ConcurrentHashMap<>();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final List<Future<?>> writers = new ArrayList<>();
+  private volatile boolean isLoadStopped;
+  private Path archive;
+  private LocalCluster primary;
+  private LocalCluster standby;
+  private BackupProcess backup;
+  private BackupProcess follower;
+
+  @BeforeEach
+  void startPrimaryAndStandby() throws Exception {
+    archive = directory.resolve("archive");
+    primary = startCluster("primary", 4);
+    backup = addResource(new BackupProcess(primary, List.of(), archive));
+    var client =
+        addResource(
+            CedartxClient.connect(
+                primary.createClientOptions().withTimeout(Duration.ofSeconds(2))));
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      String user = "user/" + index;
+      writers.add(executor.submit(() -> writeSaves(client, user)));
+    }
+    standby = startCluster("standby", 3);
+    Conditions.waitUntil(
+        WAIT_TIMEOUT, () -> Archive.findArchive(new DirectoryTarget(archive)) != null);
+    follower = startCommand("follow");
+    waitUntilNewSaveIsApplied();
+  }
+
+  @AfterEach
+  void killProcesses() throws Exception {
+    isLoadStopped = true;
+    executor.close();
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void promotionAfterTheLossOfThePrimaryHasWholeTransactions() throws Exception {
+    runOn(primary, "standby", "follow", archive).assertFailure("names the primary");
+    assertThat(runOn(standby, "add", "counter", "--delta=1", "--timeout=1s").output())
+        .contains("standby promote");
+    assertThat(runOn(standby, "status").output()).contains("Standby: ");
+    BackupProcess secondFollower = startCommand("follow");
+    standby.kill();
+    follower.restart();
+    standby.start(LocalCluster.START_TIMEOUT);
+    long appliedTimestamp = waitUntilNewSaveIsApplied();
+    runOn(standby, "standby", "promote", archive, "--at", appliedTimestamp - 1)
+        .assertFailure("has applied commits");
+    primary.kill();
+    backup.close();
+    stopLoad();
+
+    BackupProcess promotion = startCommand("promote");
+    try (var connection = connectToStandby()) {
+      Conditions.waitUntil(
+          WAIT_TIMEOUT, () -> connection.describeShards().getFirst().getPromoting());
+    }
+    promotion.close();
+    long timestamp = promoteStandby();
+
+    assertThat(timestamp)
+        .isEqualTo(Archive.openArchive(new DirectoryTarget(archive)).listContent().getChangeEnd());
+    Conditions.waitUntil(WAIT_TIMEOUT, () -> !follower.isRunning() && !secondFollower.isRunning());
+    checkSaves(timestamp);
+    assertThat(promoteStandby()).isEqualTo(timestamp);
+  }
+
+  @Test
+  void switchoverLosesNothingAndLeavesThePrimaryFenced() throws Exception {
+    runOn(standby, "standby", "fence", archive).assertFailure("--endpoints of the primary");
+    runOn(primary, "standby", "fence", archive).parseJson();
+    runOn(primary, "standby", "unfence").parseJson();
+    waitUntilNewSaveIsApplied();
+    follower.close();
+    backup.close();
+    runOn(primary, "standby", "fence", archive, "--retry-timeout=3s")
+        .assertFailure("lacks its last commits");
+    backup.restart();
+    runOn(primary, "standby", "fence", archive).parseJson();
+    long timestamp = promoteStandby();
+    primary.kill();
+    primary.start(LocalCluster.START_TIMEOUT);
+    stopLoad();
+
+    assertThat(runOn(primary, "add", "counter", "--delta=1", "--timeout=5s").output())
+        .contains("is fenced");
+    assertThat(outcomesBySave.values())
+        .allMatch(outcome -> outcome.getCommitTimestamp() <= timestamp);
+    checkSaves(timestamp);
+  }
+
+  /** Expects the saves up to timestamp, whole. Then resends all, and expects each at most once. */
+  private void checkSaves(long timestamp) throws Exception {
+    long acknowledgedCount =
+        outcomesBySave.values().stream()
+            .filter(outcome -> isCommittedUpTo(outcome, timestamp))
+            .count();
+    long unknownCount =
+        outcomesBySave.values().stream()
+            .filter(outcome -> outcome.getStatus() == TransactionStatus.UNKNOWN)
+            .count();
+    assertThat(countWholeSaves()).isBetween(acknowledgedCount, acknowledgedCount + unknownCount);
+    long committedCount = 0;
+    try (var connection = connectToStandby()) {
+      for (var save : outcomesBySave.entrySet()) {
+        Outcome outcome = connection.execute(save.getKey()).getOutcome();
+        if (isCommittedUpTo(save.getValue(), timestamp)) {
+          assertThat(outcome.getCommitTimestamp()).isEqualTo(save.getValue().getCommitTimestamp());
+        }
+        committedCount += outcome.getStatus() == TransactionStatus.COMMITTED ? 1 : 0;
+      }
+    }
+    assertThat(countWholeSaves()).isEqualTo(committedCount);
+  }
+
+  private static boolean isCommittedUpTo(Outcome outcome, long timestamp) {
+    return outcome.getStatus() == TransactionStatus.COMMITTED
+        && outcome.getCommitTimestamp() <= timestamp;
+  }
+
+  private long countWholeSaves() throws Exception {
+    Path copy = directory.resolve("copy-" + System.nanoTime());
+    runOn(standby, "backup", copy).parseJson();
+    List<KeyRecord> records = BackupFixture.readContent(copy, null, directory).getRecordsList();
+    long total = records.stream().mapToLong(KeyRecord::getCounter).sum();
+    assertThat(records.stream().mapToLong(KeyRecord::getEntriesCount).sum()).isEqualTo(total);
+    return total;
+  }
+
+  private void writeSaves(CedartxClient client, String user) {
+    while (!isLoadStopped) {
+      var save =
+          CommitRequest.newBuilder()
+              .setId(client.generateId(user))
+              .addSteps(
+                  Steps.put(
+                      Steps.key(user, "note"),
+                      ByteString.copyFromUtf8("text".repeat(100)),
+                      Versions.ANY))
+              .addSteps(Steps.add(Steps.key("counter", ""), 1))
+              .addSteps(Steps.append(Steps.key("progress/" + user, ""), ByteString.EMPTY));
+      Request request = Request.newBuilder().setCommit(save).build();
+      outcomesBySave.put(request, client.execute(request).join().getOutcome());
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+    }
+  }
+
+  private void stopLoad() throws Exception {
+    isLoadStopped = true;
+    for (Future<?> writer : writers) {
+      writer.get();
+    }
+  }
+
+  /** Returns the timestamp of that save. */
+  private long waitUntilNewSaveIsApplied() throws Exception {
+    long previousTimestamp = findNewestCommitTimestamp();
+    Conditions.waitUntil(WAIT_TIMEOUT, () -> findNewestCommitTimestamp() > previousTimestamp);
+    long timestamp = findNewestCommitTimestamp();
+    try (var connection = connectToStandby()) {
+      Conditions.waitUntil(
+          WAIT_TIMEOUT,
+          () ->
+              connection.describeShards().stream()
+                  .map(MaintenanceState::getStandbyPosition)
+                  .allMatch(position -> position.getCommitTimestamp() > timestamp));
+    }
+    return timestamp;
+  }
+
+  private long findNewestCommitTimestamp() {
+    return outcomesBySave.values().stream().mapToLong(Outcome::getCommitTimestamp).max().orElse(0);
+  }
+
+  private long promoteStandby() {
+    return runOn(standby, "standby", "promote", archive).parseJson().get("timestamp").asLong();
+  }
+
+  private ClusterConnection connectToStandby() throws InterruptedException {
+    return new ClusterConnection(standby.createClientOptions(), WAIT_TIMEOUT, 1);
+  }
+
+  private BackupProcess startCommand(String name) throws Exception {
+    return addResource(new BackupProcess(List.of("standby", name), standby, List.of(), archive));
+  }
+
+  private LocalCluster startCluster(String name, int shardCount) throws Exception {
+    LocalCluster cluster = createCluster(directory.resolve(name), 1, shardCount);
+    resources.add(cluster::kill);
+    cluster.start(LocalCluster.START_TIMEOUT);
+    return cluster;
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+}

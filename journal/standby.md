@@ -1,0 +1,43 @@
+# Standby cluster
+
+## Problem
+
+After the loss of a region, a restore must read a full backup and sort up to a day of changes, which takes hours at full size. A standby has done that already. It must hold only whole transactions with their outcomes, and nobody can rely on any process surviving the event that it is for.
+
+## How changes reach the shards
+
+| Option | Verdict |
+|---|---|
+| Commit each change as an ordinary transaction | New timestamps and IDs, so versions stop working as conditions, and resent IDs apply twice |
+| Send the changed keys as restore pages | A page is a key's whole state. A counter's total or a log is not in the change file, and a repeated page would undo a later deletion |
+| Apply changes without reading | A write must name what it replaces: the old row for the collector, and the expiry index row. Folds need totals |
+| **Ordered batches, which the leader converts to ordinary effects** | Chosen. The leader loads the heads, mostly from memory, and `CommitApplier` does the rest, as for a commit |
+
+The position is checked when the command is applied, not only when it is proposed, because a promotion can stop the shard in between. For the same reason folds are part of that command. A separate fold would have applied without its adds.
+
+A batch is a Protocol Buffers command, so its values are written twice, as those of a restore are. The standby has no intents, resolutions or reads, which pays for that.
+
+The follower sorts one window in memory, since a file interleaves the feed's parts, and must be read to its checksum before any of it is applied. A temporary RocksDB for every 2 s would write each value once more. If a file exceeds the bound, the window ends earlier, and the file is read again.
+
+## Promotion without a terminal manifest
+
+The first plan ended the archive with a manifest, at which the old backup process and all followers would stop. The archive has [no manifests or conditional writes](continuous-backup.md#the-archive-has-no-manifests), and a rehearsal on a second standby would have ended the real backup. The shards agree instead:
+
+1. Every shard stops. Any timestamp is a consistent state, and the archive has everything below the highest position.
+2. Shard 0 stores the first proposed timestamp, so two promotions cannot choose differently.
+3. Every shard advances to exactly that, and finishes.
+
+The files are verified before step 1. The first draft caught up instead, and then took the highest position. A rerun of an interrupted promotion would then have ignored the files that were written since, even after a planned switchover.
+
+## The fence
+
+The plan refused final records when they are applied. That needs a new result for a proposed commit, on the save path. The start of a restore already has a way to end all running work: the command is the leader's last, and the leader's state is then replaced. The fence reuses it, and a commit tests one flag.
+
+- A decided ID still gets its outcome. A plain refusal would tell a client that a commit which the standby has did not apply.
+- A status query may not abort. The standby would lack that abort, and commit a delayed copy.
+- Reads are refused too, or a forgotten client would read stale data for ever.
+- The flag is the parity of an epoch, so a delayed `unfence` cannot undo a later fence.
+
+A switchover is two commands, since the clusters have different credentials, and one machine may not reach both. Nothing fences the old primary automatically when it returns. A mark in the archive could, but then promoting a test standby would stop production.
+
+The backup writes one empty file after the last change, so that `fence` need not wait 10 s for the next idle file.

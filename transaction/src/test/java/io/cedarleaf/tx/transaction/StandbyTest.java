@@ -1,0 +1,289 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.proto.RefusalCode.INVALID_ARGUMENT;
+import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.FeedPosition;
+import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.Change;
+import io.cedarleaf.tx.api.proto.ChangeBatch;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.RestoreFinish;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
+import io.cedarleaf.tx.api.proto.StandbyStart;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.storage.shard.ShardStore.Expiry;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One shard of a standby, whose loaded counter is 7, and whose primary's clock is a year ahead. */
+class StandbyTest extends Scenario {
+  private static final long DAY = Timestamps.toInterval(Duration.ofDays(1));
+
+  private final long start = takeSnapshot() + 365 * DAY;
+  private final RestoreRequest.Builder load =
+      RestoreRequest.newBuilder()
+          .setLoad(
+              BackupPage.newBuilder()
+                  .addRecords(
+                      KeyRecord.newBuilder()
+                          .setKey(HOME_KEY)
+                          .setKind(RecordKind.COUNTER)
+                          .setVersion(Versions.ofTimestamp(start))
+                          .setCounter(7)));
+  private MaintenanceState state = MaintenanceState.getDefaultInstance();
+  private long transactionCount;
+
+  @BeforeEach
+  void startFollowing() {
+    runRestore(RestoreRequest.newBuilder().setBeginSnapshot(start));
+    runRestore(load);
+    runRestore(
+        RestoreRequest.newBuilder().setFollow(StandbyStart.newBuilder().setTimestamp(start)));
+  }
+
+  @Test
+  @DetectsMutation(name = "standby-outcomes", rule = "A standby stores the primary's outcomes.")
+  @DetectsMutation(
+      name = "standby-promotion-snapshot",
+      rule = "A promoted standby commits only above the primary's timestamps.")
+  void servesOnlyAfterPromotionAndAppliesAResentIdOnce() {
+    var outcome = StoredOutcome.newBuilder().setId(id).setCommitTimestamp(start + DAY);
+    applyBatch(DAY, createAdd(DAY).setId(id).setOutcome(outcome));
+    startCommit(HOME, add(HOME_KEY, 1)).awaitRefusal(UNAVAILABLE);
+    startRead(HOME_KEY).awaitRefusal(UNAVAILABLE);
+    startGetStatus().awaitRefusal(UNAVAILABLE);
+    home.getLeader().writeCheckpoint();
+    home.replaceLeader();
+    promoteAt(DAY);
+
+    assertThat(takeSnapshot()).isGreaterThan(start + DAY);
+    assertThat(startCommit(id, add(HOME_KEY, 1)).awaitCommit()).isEqualTo(start + DAY);
+    commit(HOME, add(HOME_KEY, 1));
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(9);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-position",
+      rule = "A standby applies a batch only at its position.")
+  void repeatedAndEarlyBatchesHaveNoEffect() {
+    RestoreRequest.Builder first = createBatch(10, createAdd(5));
+    runRestore(first);
+    RestoreRequest.Builder third = createBatch(30, createAdd(25));
+    third.getApplyBuilder().setStart(createBound(20));
+
+    assertThat(runRestore(third).getStandbyPosition()).isEqualTo(createBound(10));
+    runRestore(first);
+    promoteAt(10);
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(8);
+  }
+
+  @Test
+  @DetectsMutation(name = "standby-delayed-load", rule = "A standby ignores a delayed page.")
+  @DetectsMutation(name = "standby-garbage", rule = "A standby collects what is deleted.")
+  void deletedKeyIsErasedAndStaysDeleted() {
+    applyBatch(10, createTransaction(5, createChange(Operation.DELETE)));
+    home.getLeader().writeCheckpoint();
+    applyBatch(20);
+    cluster.advanceMillis(1_000);
+    runRestore(load);
+
+    List<Response> responses = new ArrayList<>();
+    home.getLeader()
+        .store
+        .readRecords(
+            ReadRequest.newBuilder().setSnapshot(start).addKeys(HOME_KEY).build(), responses::add);
+    cluster.advanceMillis(50);
+    assertThat(responses.getFirst().getReadResult().getRecords(0).getKind())
+        .isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-promotion-bound",
+      rule = "A promoting standby applies nothing above the promotion's timestamp.")
+  void promotionStopsARunningBatch() {
+    home.getLeader().holdLoads("loadHead");
+    PendingResponse running = startRestore(createBatch(10, createAdd(5)));
+    runRestore(RestoreRequest.newBuilder().setPromoteTimestamp(0));
+    home.getLeader().releaseLoads();
+
+    assertThat(running.awaitResponse().getMaintenanceState().getStandbyPosition())
+        .isEqualTo(createBound(0));
+    runRestore(RestoreRequest.newBuilder().setPromoteTimestamp(start + 6));
+    assertThat(applyBatch(10, createAdd(5), createAdd(8))).isEqualTo(createBound(0));
+    assertThat(applyBatch(6, createAdd(5))).isEqualTo(createBound(6));
+  }
+
+  @Test
+  @DetectsMutation(name = "standby-one-promotion", rule = "The first promotion timestamp is final.")
+  @DetectsMutation(
+      name = "standby-early-finish",
+      rule = "A standby serves only once it has reached the promotion's timestamp.")
+  void finishesOnlyAtTheFirstPromotionTimestamp() {
+    assertThat(finishRestore().getRestoring()).isTrue();
+    runRestore(RestoreRequest.newBuilder().setPromoteTimestamp(start + 10));
+    runRestore(RestoreRequest.newBuilder().setPromoteTimestamp(start + 20));
+    assertThat(state.getPromotionTimestamp()).isEqualTo(start + 10);
+    assertThat(finishRestore().getRestoring()).isTrue();
+    applyBatch(10);
+    assertThat(finishRestore().getRestoring()).isFalse();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-pending-range",
+      rule = "A standby writes a key of a deleted range only after its tombstone.")
+  void addAfterRangeDeletionStartsAtZero() {
+    FeedTransaction.Builder addition = createAdd(8);
+    applyBatch(
+        10,
+        createTransaction(5, ItemRange.ofPrefix(HOME_KEY.getPartition(), "").createDeletion()),
+        addition);
+    cluster.advanceMillis(100);
+    if (!state.getStandbyPosition().equals(createBound(10))) {
+      applyBatch(10, addition);
+    }
+    promoteAt(10);
+
+    assertThat(read(HOME_KEY).getCounter()).isOne();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-fold-timestamp",
+      rule = "A standby folds a counter only at a timestamp whose adds it has all applied.")
+  void foldKeepsTheAddsThatShareATimestamp() {
+    applyBatch(
+        30,
+        IntStream.range(0, 60)
+            .mapToObj(index -> createAdd(1 + index / 3))
+            .toArray(FeedTransaction.Builder[]::new));
+    home.getLeader().store.invalidateHeads();
+    promoteAt(30);
+
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(67);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-expiry-removal",
+      rule = "A standby removes the expiry of a value that is replaced.")
+  void keepsOnlyTheNewestExpiry() {
+    applyBatch(
+        10,
+        createTransaction(2, createChange(Operation.PUT).setValue(OLD).setExpiresAt(start + DAY)),
+        createTransaction(
+            4, createChange(Operation.PUT).setValue(NEW).setExpiresAt(start + 2 * DAY)));
+    promoteAt(10);
+
+    List<Expiry> expiries = new ArrayList<>();
+    home.getLeader().store.loadExpiries(10, expiries::addAll);
+    cluster.advanceMillis(50);
+    assertThat(expiries).extracting(Expiry::expiresAt).containsExactly(start + 2 * DAY);
+    assertThat(read(HOME_KEY).getValue()).isEqualTo(NEW);
+  }
+
+  @Test
+  void lostValueLeavesItsKeyAbsent() {
+    applyBatch(10, createTransaction(2, createChange(Operation.PUT).setValueLost(true)));
+    promoteAt(10);
+
+    assertThat(read(HOME_KEY).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  void refusesMalformedBatches() {
+    for (RestoreRequest.Builder batch :
+        List.of(
+            createBatch(10, createAdd(0)),
+            createBatch(10, createAdd(11)),
+            createBatch(10, createAdd(5), createAdd(4)),
+            createBatch(10, createTransaction(5, createChange(Operation.CHECK))),
+            createBatch(10, createTransaction(5, createChange(Operation.TRIM))),
+            createBatch(10, createTransaction(5, createChange(Operation.PUT).setExpiresAt(1))),
+            createBatch(10, createTransaction(5, createChange(Operation.ADD).setKey(KEY))))) {
+      startRestore(batch).awaitRefusal(INVALID_ARGUMENT);
+    }
+  }
+
+  private static Change.Builder createChange(Operation operation) {
+    return Change.newBuilder().setOperation(operation).setKey(HOME_KEY);
+  }
+
+  private FeedTransaction.Builder createAdd(long offset) {
+    return createTransaction(offset, createChange(Operation.ADD).setDelta(1));
+  }
+
+  /** Each offset in this class is relative to start. */
+  private FeedTransaction.Builder createTransaction(long offset, Change.Builder change) {
+    return FeedTransaction.newBuilder()
+        .setId(TransactionIds.createId(0, ++transactionCount))
+        .setCommitTimestamp(start + offset)
+        .addChanges(change);
+  }
+
+  private EntryPosition createBound(long offset) {
+    return FeedPosition.createBoundAbove(start + offset);
+  }
+
+  private RestoreRequest.Builder createBatch(
+      long endOffset, FeedTransaction.Builder... transactions) {
+    var batch =
+        ChangeBatch.newBuilder()
+            .setStart(state.getStandbyPosition())
+            .setEnd(createBound(endOffset));
+    List.of(transactions).forEach(batch::addTransactions);
+    return RestoreRequest.newBuilder().setApply(batch);
+  }
+
+  private EntryPosition applyBatch(long endOffset, FeedTransaction.Builder... transactions) {
+    return runRestore(createBatch(endOffset, transactions)).getStandbyPosition();
+  }
+
+  private void promoteAt(long offset) {
+    runRestore(RestoreRequest.newBuilder().setPromoteTimestamp(start + offset));
+    assertThat(finishRestore().getRestoring()).isFalse();
+  }
+
+  private MaintenanceState finishRestore() {
+    MaintenanceRequest.Builder describe = MaintenanceRequest.newBuilder().setDescribe(true);
+    startMaintenance(HOME, describe).awaitResponse();
+    cluster.advanceMillis(50);
+    var finish =
+        RestoreFinish.newBuilder().setHorizon(runMaintenance(HOME, describe).getOracleTimestamp());
+    return runRestore(RestoreRequest.newBuilder().setFinish(finish));
+  }
+
+  private PendingResponse startRestore(RestoreRequest.Builder restore) {
+    return startMaintenance(
+        HOME, MaintenanceRequest.newBuilder().setRestore(restore.setBackupId("backup")));
+  }
+
+  private MaintenanceState runRestore(RestoreRequest.Builder restore) {
+    state =
+        runMaintenance(
+            HOME, MaintenanceRequest.newBuilder().setRestore(restore.setBackupId("backup")));
+    return state;
+  }
+}

@@ -21,7 +21,7 @@ MAX_CLASSES_PER_JVM = 16
 # These start first, so that no worker ends long after the others.
 SLOW_JOB_PATTERN = re.compile(
     r"^archive|^lint|^mutations|^simulation|ContinuousBackup|StandbyCluster|"
-    r"ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RequestLimits|status-page"
+    r"ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RollingUpgrade|RequestLimits|status-page"
 )
 JAVA_OPTIONS = [
     "-ea",

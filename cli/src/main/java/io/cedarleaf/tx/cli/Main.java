@@ -21,6 +21,7 @@ import io.cedarleaf.tx.cli.operator.ClusterCommand;
 import io.cedarleaf.tx.cli.operator.NodeCommand;
 import io.cedarleaf.tx.cli.operator.StatusCommand;
 import io.cedarleaf.tx.cli.security.SecurityCommand;
+import io.cedarleaf.tx.server.loop.context.Release;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "cedartx",
     description = "All-or-nothing updates over sharded, replicated data.",
-    version = "cedartx 0.8.0",
+    version = "cedartx " + Release.NAME,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,

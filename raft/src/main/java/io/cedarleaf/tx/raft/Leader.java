@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.raft;
 
 import io.cedarleaf.tx.raft.proto.ControlMessage;
+import io.cedarleaf.tx.raft.proto.GroupVersion;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
@@ -91,6 +92,12 @@ final class Leader {
   boolean proposeMembership(Membership membership) {
     planner.validateRequest(membership);
     return canChangeMembership() && appendMembership(planner.planRequestedChange(membership));
+  }
+
+  boolean proposeVersion(int version) {
+    var raised = GroupVersion.newBuilder().setVersion(version).setIndex(log.getLastIndex() + 1);
+    return canChangeMembership()
+        && appendMembership(log.getMembership().toBuilder().setGroupVersion(raised).build());
   }
 
   long requestConfirmation() {
@@ -300,7 +307,10 @@ final class Leader {
     if (membership == null) {
       return false;
     }
-    appendEntry(EntryKind.MEMBERSHIP, new UnsafeBuffer(membership.toByteArray()));
+    // mutation upgrade-membership-keeps-version: replace statement with `Membership next =
+    // membership;`
+    Membership next = Memberships.keepVersion(membership, log.getMembership());
+    appendEntry(EntryKind.MEMBERSHIP, new UnsafeBuffer(next.toByteArray()));
     peers.updateMembers();
     membershipChanging = true;
     commitAnnouncementDue = true;

@@ -61,6 +61,13 @@ public final class Memberships {
     return assignNonces(membership, id -> id == voterId ? nonce : getNonce(membership, id));
   }
 
+  /** Returns next with the group version of current, if that is higher. */
+  static Membership keepVersion(Membership next, Membership current) {
+    return current.getGroupVersion().getVersion() > next.getGroupVersion().getVersion()
+        ? next.toBuilder().setGroupVersion(current.getGroupVersion()).build()
+        : next;
+  }
+
   /** Returns the node IDs of membership with voterId demoted, and no nonces. */
   static Membership demoteVoter(Membership membership, int voterId) {
     return membership.toBuilder()

@@ -333,6 +333,21 @@ public final class RaftReplica {
   }
 
   /**
+   * Appends a membership that changes only the group version. Returns false if that is not possible
+   * now.
+   */
+  public boolean proposeVersion(int version) {
+    return leader != null && leader.proposeVersion(version);
+  }
+
+  /** Ends this leader's term, and campaigns for the next one without a timeout. */
+  public void restartLeadership() {
+    stepDown();
+    elector.startPreVote();
+    advanceRole();
+  }
+
+  /**
    * Returns the round that will confirm this leader in an exchange that begins after this call. It
    * is confirmed once {@link #getConfirmedRound} reaches it in the same term. Requires isLeader.
    */

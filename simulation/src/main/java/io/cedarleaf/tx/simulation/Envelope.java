@@ -46,6 +46,7 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
     return switch (record.kind()) {
       case RAFT -> new RaftMessage().wrapBuffer(body);
       case TRANSACTION -> new TransactionMessage().wrap(body);
+      case UNKNOWN -> new TransactionMessage().wrap(TestRelease.invertBody(body));
       case SNAPSHOT -> ProtoBuffers.parseMessage(SnapshotMessage.parser(), body);
       case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);
       case HEALTH_PROBE -> ProtoBuffers.parseMessage(HealthProbe.parser(), body);

@@ -132,7 +132,7 @@ final class MembershipFaults {
   private void joinNode() {
     if (operator.hasSpareNode()) {
       int nodeId = cluster.getMap().getNodesCount();
-      sendCommand("join", nodeId, SimulatedOperator.createJoin(nodeId));
+      sendCommand("join", nodeId, operator.createJoin(nodeId));
     }
   }
 

@@ -325,6 +325,11 @@ public final class SimulatedCluster {
     var text = new StringBuilder(config + "\n");
     eventLog.forEach(line -> text.append(line).append('\n'));
     for (SimulatedNode node : nodes) {
+      node.findVersionStatus()
+          .filter(status -> status.getSupported().getMaxVersion() == TestRelease.VERSION)
+          .ifPresent(
+              status ->
+                  text.append("node %d: %s\n".formatted(node.getId(), formatMessage(status))));
       for (ReplicaStatus status : node.getReplicaStatuses()) {
         text.append("node %d: %s\n".formatted(node.getId(), formatMessage(status)));
       }

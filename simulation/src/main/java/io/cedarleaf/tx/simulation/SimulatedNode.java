@@ -12,12 +12,15 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Slowness;
+import io.cedarleaf.tx.api.proto.VersionStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.frame.FrameCopy;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.loop.context.Release;
 import io.cedarleaf.tx.server.loop.context.SupersededException;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.membership.UnsupportedVersionException;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,11 +31,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +50,7 @@ public final class SimulatedNode {
   private NodeDisk disk;
   private @Nullable SimulatedProcess process;
   private Runnable exitListener = () -> {};
+  private Supplier<Release> releaseFactory = Release::new;
   private long clockOffsetMicros;
   private double cpuCostFactor;
   private @Nullable Duration packetCost;
@@ -116,6 +122,20 @@ public final class SimulatedNode {
                 .changeMembership(command, callback));
   }
 
+  /** Selects the binary of the later starts. */
+  public void installRelease(Supplier<Release> factory) {
+    releaseFactory = factory;
+  }
+
+  /** Returns the state of the upgrade, or nothing unless all loops have started. */
+  public Optional<VersionStatus> findVersionStatus() {
+    return process == null ? Optional.empty() : process.getLoops().getFirst().findVersionStatus();
+  }
+
+  Release createRelease() {
+    return releaseFactory.get();
+  }
+
   public void setDraining(boolean draining) {
     runOnProcess(current -> current.getLoops().forEach(loop -> loop.setDraining(draining)));
   }
@@ -154,7 +174,7 @@ public final class SimulatedNode {
       process.start(disk, isFirstStart);
       applyPacketCost();
       applyAutomaticTrust();
-    } catch (IOException exception) {
+    } catch (IOException | UnsupportedVersionException exception) {
       handleFatalError("Node " + id + " cannot start", exception);
       cutPower();
       if (exception instanceof CorruptLogException) {
@@ -565,6 +585,11 @@ public final class SimulatedNode {
   void handleFatalError(String message, Throwable error) {
     if (overlappedTwin && hasCause(error, SupersededException.class)) {
       cluster.logEvent("node " + id + " is superseded");
+    } else if (hasCause(error, UnsupportedVersionException.class)) {
+      cluster.logEvent("node " + id + " has the wrong release: " + Throwables.getRootCause(error));
+      cluster.countEvent("release_refused");
+      // The operator follows the message.
+      installRelease(TestRelease::new);
     } else if (logDamaged && hasCause(error, CorruptLogException.class)) {
       cluster.logEvent("node " + id + " refuses to start: " + error);
       refusedStart = true;

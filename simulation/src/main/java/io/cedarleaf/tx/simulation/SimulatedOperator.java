@@ -66,6 +66,10 @@ public final class SimulatedOperator {
     return runCommand(MembershipCommand.newBuilder().setDecommissionNodeId(nodeId));
   }
 
+  public CommandOutcome finalizeUpgrade() {
+    return runCommand(MembershipCommand.newBuilder().setFinalizeVersion(TestRelease.VERSION));
+  }
+
   /** Runs until all spare nodes have joined, and starts them. */
   public void joinSpareNodes() {
     while (hasSpareNode()) {
@@ -96,8 +100,12 @@ public final class SimulatedOperator {
     return cluster.getMap().getNodesCount() < cluster.getConfig().getNodeCount();
   }
 
-  static MembershipCommand.Builder createJoin(int nodeId) {
-    return MembershipCommand.newBuilder().setJoin(ClusterConfig.describeNode(nodeId));
+  MembershipCommand.Builder createJoin(int nodeId) {
+    return MembershipCommand.newBuilder()
+        .setJoin(
+            ClusterConfig.describeNode(nodeId).toBuilder()
+                .setSupportedVersions(
+                    cluster.getNode(nodeId).createRelease().getSupportedVersions()));
   }
 
   private boolean isSettled() {

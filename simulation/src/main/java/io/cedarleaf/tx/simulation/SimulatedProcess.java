@@ -2,10 +2,13 @@ package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.frame.FrameCopy;
+import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.context.LoopIdentity;
 import io.cedarleaf.tx.server.loop.context.NodeResources;
+import io.cedarleaf.tx.server.loop.context.Release;
+import io.cedarleaf.tx.server.membership.Upgrades;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -29,6 +32,7 @@ final class SimulatedProcess {
   private final EventQueue events;
   private final RandomGenerator random;
   private final long clockOriginNanos;
+  private final Release release;
   private final NodeResources nodeResources = new NodeResources();
   private final NodeMemoryBudget budget = NodeMemoryBudget.createForProcess(HEAP_BYTES, HEAP_BYTES);
   private final List<NodeLoop> loops = new ArrayList<>();
@@ -44,6 +48,7 @@ final class SimulatedProcess {
     this.node = node;
     this.events = cluster.getEvents();
     this.random = random;
+    this.release = node.createRelease();
     this.clockOriginNanos = random.nextLong(MAX_CLOCK_ORIGIN_NANOS);
   }
 
@@ -64,6 +69,13 @@ final class SimulatedProcess {
               disk.stores().get(index),
               disk.marks()));
     }
+    if (release.getSupportedVersions().getMaxVersion() < TestRelease.VERSION
+        && disk.marks().listFiles().stream()
+            .anyMatch(name -> name.endsWith(TestRelease.FILE_SUFFIX))) {
+      cluster.reportFailure(
+          new SimulationFailure(
+              "node %d has opened files of a later version".formatted(node.getId())));
+    }
     loops.forEach(NodeLoop::start);
   }
 
@@ -83,9 +95,19 @@ final class SimulatedProcess {
     SimulatedCpu cpu = getCpu(loop);
     cpu.submitFrame(
         () -> {
+          checkRecordVersions(frame);
           cpu.chargeFrame();
           deliverFrame(loop, frame.encodeFrame(PoisoningAllocator.INSTANCE));
         });
+  }
+
+  private void checkRecordVersions(FrameCopy frame) {
+    if (Upgrades.getActiveVersion(cluster.getMap()) < TestRelease.VERSION
+        && frame.records().stream().anyMatch(record -> record.kind() == RecordKind.UNKNOWN)) {
+      cluster.reportFailure(
+          new SimulationFailure(
+              "node %d has sent a record of an inactive version".formatted(frame.sourceNodeId())));
+    }
   }
 
   private void deliverFrame(NodeLoop loop, ByteBuf frame) {
@@ -203,6 +225,11 @@ final class SimulatedProcess {
     @Override
     public RandomGenerator getRandom() {
       return loopRandom;
+    }
+
+    @Override
+    public Release getRelease() {
+      return release;
     }
 
     @Override

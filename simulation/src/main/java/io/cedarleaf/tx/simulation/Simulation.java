@@ -48,6 +48,9 @@ public final class Simulation {
   /** In a run whose seed is a multiple of this, a {@link LongFaultPhase} comes first. */
   private static final int SEEDS_PER_LONG_FAULT_RUN = 5;
 
+  /** In a run whose seed is a multiple of this, nodes are upgraded and rolled back. */
+  static final int SEEDS_PER_UPGRADE_RUN = 11;
+
   /** A feed holds the horizon, so a run whose seed is a multiple of this has none. */
   private static final int SEEDS_PER_RUN_WITHOUT_FEED = 3;
 
@@ -294,6 +297,11 @@ public final class Simulation {
       faults.start();
       startMoves.run();
     }
+    var upgradeFaults = new UpgradeFaults(cluster, new SplittableRandom(-seed), faultGap);
+    boolean withUpgrades = seed % SEEDS_PER_UPGRADE_RUN == 0;
+    if (withUpgrades) {
+      upgradeFaults.start();
+    }
     CompletableFuture<Void> sessions = CompletableFuture.allOf(earlierSessions, workload.start());
     if (seed % SEEDS_PER_RUN_WITHOUT_FEED != 0) {
       startFeed(clients.getLast(), faultGap.multipliedBy(MEAN_FAULT_COUNT / 2));
@@ -310,6 +318,9 @@ public final class Simulation {
       splitWorkload.runDuringFaults(faultGap.multipliedBy(MEAN_FAULT_COUNT));
     }
     faults.repairAll();
+    if (withUpgrades) {
+      upgradeFaults.stopFaults();
+    }
     budget.getExceededGroups().forEach(group -> new RefusalMonitor(cluster, group).pollGroup());
     if (withMoves) {
       membershipFaults.finishFaults(workload::stop);
@@ -318,6 +329,9 @@ public final class Simulation {
       splitWorkload.finishSplits(workload::stop);
     }
     cluster.waitUntilReady();
+    if (withUpgrades) {
+      upgradeFaults.finishUpgrade();
+    }
     cluster.runFor(faultGap);
     workload.stop();
     if (takesBackups) {

@@ -40,7 +40,7 @@ class MalformedRecordTest extends ScriptedTest {
   private static final String DROPPED = "malformed_record_dropped";
 
   @ParameterizedTest
-  @EnumSource(RecordKind.class)
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNKNOWN")
   @DetectsMutation(
       name = "transport-malformed-record",
       rule = "A record that cannot be decoded is dropped before it is handled.")

@@ -19,8 +19,9 @@ class SimulationTest {
   /**
    * The first is too rare for the sample. The second needs a digest that no reply returned. The
    * third fails a seed. The fourth needs a larger cluster, as in AggregationTest. The fifth needs a
-   * faulty peer, as in MalformedRecordTest. A feed expires only in DeadConsumerTest. The last needs
-   * larger values, as in ChunkTest.
+   * faulty peer, as in MalformedRecordTest. Only AutomaticTrustTest enables automatic trust. A feed
+   * expires only in DeadConsumerTest. The last two need larger values, as in ChunkTest, and an old
+   * copy with an old release, as in UpgradeTest.
    */
   private static final List<String> EXEMPT_EVENTS =
       List.of(
@@ -38,7 +39,8 @@ class SimulationTest {
           "split_handover_cancelled",
           "split_handed_over",
           "feed_expired",
-          "large_record_dropped");
+          "large_record_dropped",
+          "unknown_record_dropped");
 
   /** Unlike the events of a node, these have no count until they occur. */
   private static final List<String> SIMULATOR_EVENTS =
@@ -51,6 +53,12 @@ class SimulationTest {
           "fault_destroy",
           "fault_join",
           "fault_recommission",
+          "fault_rollback",
+          "fault_upgrade",
+          "finalization_refused",
+          "release_refused",
+          "upgrade_completed",
+          "upgrade_prepared_under_faults",
           "final_digests_compared",
           "grown_from_one_node",
           "long_fault_phase",

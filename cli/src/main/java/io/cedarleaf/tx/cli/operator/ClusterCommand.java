@@ -27,7 +27,8 @@ import picocli.CommandLine.Option;
       ClusterCommand.Stop.class,
       ConfigureCommand.class,
       TrustDisksCommand.class,
-      RecoverCommand.class
+      RecoverCommand.class,
+      UpgradeCommand.class
     })
 public final class ClusterCommand {
   @Command(

@@ -12,12 +12,11 @@ import picocli.CommandLine.Option;
     name = "drain",
     sortOptions = false,
     description =
-        "Move a node's leaderships away before a restart, if it is safe to stop. It accepts none"
+        "Move the leaderships of a node or zone away before a restart, if it is safe to stop. It accepts none"
             + " until it restarts.")
 final class DrainCommand implements Callable<Integer> {
-  private record Result(int nodeId, boolean draining) {}
 
-  @Mixin private TargetNodeOptions target;
+  @Mixin private StopTargetOptions target;
 
   @Option(names = "--cancel", description = "End the drain without a restart.")
   private boolean cancel;
@@ -36,16 +35,20 @@ final class DrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    int nodeId = target.getNodeId();
+
     NodeMaintenance maintenance = target.createMaintenance(output.getErr()::println);
     if (cancel) {
       maintenance.cancelDrain();
     } else {
       maintenance.drainNode(force, timeout);
     }
+    var result = target.createResult(maintenance.getSelection());
+    result.put("draining", !cancel);
     output.printResult(
-        new Result(nodeId, !cancel),
-        "Node %d %s.".formatted(nodeId, cancel ? "accepts leadership again" : "leads no group"));
+        result,
+        "%s %s."
+            .formatted(
+                target.formatSubject(), cancel ? "accepts leadership again" : "leads no group"));
     return 0;
   }
 }

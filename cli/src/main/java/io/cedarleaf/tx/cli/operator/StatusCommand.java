@@ -10,6 +10,7 @@ import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
 import io.cedarleaf.tx.server.diagnosis.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.server.diagnosis.ClusterStatus.NodeSummary;
 import io.cedarleaf.tx.server.diagnosis.NodeReplies;
+import io.cedarleaf.tx.server.diagnosis.UpgradeStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Comparator;
@@ -96,6 +97,10 @@ public final class StatusCommand implements Callable<Integer> {
   void printStatus(ClusterStatus status, PrintWriter out) {
     List<GroupSummary> shards = status.shards();
     out.printf("Cluster  %s, map version %d%n", status.clusterId(), status.mapVersion());
+    out.printf("Version  %s%n", status.upgrade().formatText());
+    for (UpgradeStatus.ReleaseSummary release : status.upgrade().releases()) {
+      out.printf("Release  %s%n", TerminalText.escapeText(release.formatText()));
+    }
     out.printf(
         "Shards   %d of %d serving%n",
         shards.stream().filter(GroupSummary::acceptsRequests).count(), shards.size());

@@ -108,7 +108,7 @@ class ReleaseUpgradeTest {
               NodeMetadata.parser()
                   .parseFrom(content, 0, content.length - Integer.BYTES)
                   .getFormatVersion())
-          .isEqualTo(3);
+          .isEqualTo(4);
     }
     startNodes();
     replayExchanges("exchanges");

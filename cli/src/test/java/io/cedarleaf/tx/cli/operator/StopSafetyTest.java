@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -52,6 +53,23 @@ class StopSafetyTest {
     assertThat(listUnsafeNodeIds()).containsExactly(0);
     assertThat(createStatus().findUnsafeStopReason(0).orElseThrow())
         .contains("cut links", "shards [0]");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "upgrade-zone-stop",
+      rule = "A zone is safe to stop only if every group keeps a majority without all its nodes.")
+  void judgesTheNodesOfAZoneTogether() {
+    List<String> zones = List.of("a", "b", "c", "a", "b", "b");
+    map.getNodesBuilderList().forEach(node -> node.setZone(zones.get(node.getNodeId())));
+    ClusterStatus status = createStatus();
+
+    assertThat(status.selectZone("a").nodeIds()).containsExactly(0, 3);
+    assertThat(status.findUnsafeStopReason(status.selectZone("a"))).isEmpty();
+    assertThat(status.findUnsafeStopReason(status.selectZone("b")).orElse(""))
+        .contains("without zone b, no majority");
+    assertThatThrownBy(() -> status.selectZone("d"))
+        .hasMessageContaining("the zones are [a, b, c]");
   }
 
   @Test

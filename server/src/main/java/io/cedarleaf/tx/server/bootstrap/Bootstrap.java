@@ -10,7 +10,9 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.config.ConfigurationException;
 import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.loop.context.Release;
 import io.cedarleaf.tx.server.membership.Placement;
+import io.cedarleaf.tx.server.membership.Upgrades;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -90,9 +92,17 @@ public final class Bootstrap {
   public static PeerDescription createDescription(NodeConfig config, long foundingNonce) {
     byte[] hash = Hashing.sha256().hashString(String.join(",", config.peers()), UTF_8).asBytes();
     return PeerDescription.newBuilder()
-        .setNode(config.createDescriptor().toBuilder().setFoundingNonce(foundingNonce))
+        .setNode(describeNewNode(config, foundingNonce))
         .setPeerCount(config.peers().size())
         .setPeersHash(ByteString.copyFrom(hash))
+        .build();
+  }
+
+  /** Returns the descriptor with which a node founds or joins a cluster. */
+  static NodeDescriptor describeNewNode(NodeConfig config, long foundingNonce) {
+    return config.createDescriptor().toBuilder()
+        .setFoundingNonce(foundingNonce)
+        .setSupportedVersions(Release.CURRENT.getSupportedVersions())
         .build();
   }
 
@@ -141,10 +151,11 @@ public final class Bootstrap {
     nodesWithoutMap.values().forEach(Bootstrap::validateFounder);
     logger.info("All {} nodes have answered; creating the cluster map", nodesWithoutMap.size());
     return Optional.of(
-        Placement.createMap(
-            UUID.randomUUID().toString(),
-            new ArrayList<>(nodesWithoutMap.values()),
-            requireNonNullElse(config.shardCount(), NodeConfig.DEFAULT_SHARD_COUNT)));
+        Upgrades.initializeVersions(
+            Placement.createMap(
+                UUID.randomUUID().toString(),
+                new ArrayList<>(nodesWithoutMap.values()),
+                requireNonNullElse(config.shardCount(), NodeConfig.DEFAULT_SHARD_COUNT))));
   }
 
   private static void validateFounder(NodeDescriptor node) {

@@ -6,7 +6,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.cedarleaf.tx.api.proto.VersionRange;
 import io.cedarleaf.tx.server.config.ConfigurationException;
+import io.cedarleaf.tx.server.loop.context.Release;
+import io.cedarleaf.tx.server.membership.Upgrades;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.file.StrictFiles;
 import java.io.Closeable;
@@ -30,10 +33,6 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
-  /**
-   * Version 3 has the fields of 2. It excludes releases that ignore the counters and newer marks.
-   */
-  private static final int FORMAT_VERSION = 3;
 
   private static final String METADATA_FILE = "node.meta";
   private static final String METADATA_COPY_FILE = "node.meta.copy";
@@ -160,10 +159,14 @@ public final class DataDirectory implements Closeable {
       return Optional.empty();
     }
     NodeMetadata metadata = NodeMetadata.parseFrom(content);
-    if (metadata.getFormatVersion() < 1 || metadata.getFormatVersion() > FORMAT_VERSION) {
+    VersionRange supported = Release.CURRENT.getSupportedVersions();
+    // mutation upgrade-directory-unchanged: delete statement
+    Upgrades.checkCompatibility(supported, metadata.getClusterMap());
+    int maxFormat = Release.CURRENT.getMetadataFormat(supported.getMaxVersion());
+    if (metadata.getFormatVersion() < 1 || metadata.getFormatVersion() > maxFormat) {
       throw new ConfigurationException(
           "%s has format version %d; this build reads versions 1 to %d"
-              .formatted(metadataFile, metadata.getFormatVersion(), FORMAT_VERSION));
+              .formatted(metadataFile, metadata.getFormatVersion(), maxFormat));
     }
     // mutation scrub-metadata-copy: delete statement
     replaceMetadataFiles(content);
@@ -173,9 +176,10 @@ public final class DataDirectory implements Closeable {
 
   /** Replaces the metadata atomically and durably. Returns false if both files had it already. */
   public boolean writeMetadata(NodeMetadata metadata) throws IOException {
+    int format =
+        Release.CURRENT.getMetadataFormat(Upgrades.getPreparedVersion(metadata.getClusterMap()));
     boolean changed =
-        replaceMetadataFiles(
-            metadata.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray());
+        replaceMetadataFiles(metadata.toBuilder().setFormatVersion(format).build().toByteArray());
     writeIdentity(metadata);
     return changed;
   }

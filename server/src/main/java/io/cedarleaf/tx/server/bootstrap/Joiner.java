@@ -102,8 +102,7 @@ public final class Joiner {
       return map;
     }
     config.checkShardCount(map);
-    NodeDescriptor node =
-        config.createDescriptor().toBuilder().setFoundingNonce(foundingNonce).build();
+    NodeDescriptor node = Bootstrap.describeNewNode(config, foundingNonce);
     PeerDescription answer = requestJoin.apply(address, node).join();
     if (!answer.getJoinRefusal().isEmpty()) {
       throw new ConfigurationException("the cluster refuses the join: " + answer.getJoinRefusal());

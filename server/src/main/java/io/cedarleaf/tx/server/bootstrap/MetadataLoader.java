@@ -6,6 +6,8 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.loop.context.Release;
+import io.cedarleaf.tx.server.membership.Upgrades;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import java.io.IOException;
@@ -222,6 +224,8 @@ public final class MetadataLoader {
   private void checkMetadata(NodeMetadata metadata) {
     NodeConfig.checkOption("--loops", config.loopCount(), metadata.getLoopCount());
     ClusterMap map = metadata.getClusterMap();
+    // mutation upgrade-obtained-map: delete statement
+    Upgrades.checkCompatibility(Release.CURRENT.getSupportedVersions(), map);
     config.checkAgainst(map, metadata.getNodeId());
     if (map.getNodes(metadata.getNodeId()).getState() == MemberState.DECOMMISSIONED) {
       throw new DecommissionedException();

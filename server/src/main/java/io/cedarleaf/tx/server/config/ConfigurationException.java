@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.server.config;
 
 /** A node cannot start with the given options or data directory. The message names the cause. */
-public final class ConfigurationException extends RuntimeException {
+public class ConfigurationException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public ConfigurationException(String message) {

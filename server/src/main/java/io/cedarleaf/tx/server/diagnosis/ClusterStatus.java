@@ -43,6 +43,7 @@ public record ClusterStatus(
     List<GroupSummary> shards,
     GroupSummary metadata,
     List<List<Integer>> cutLinks,
+    UpgradeStatus upgrade,
     Map<Integer, String> restartObstacles,
     List<String> problems) {
   /** A replica that trails its leader by more entries could not replace another at once. */
@@ -164,8 +165,28 @@ public record ClusterStatus(
 
   /** Returns why the cluster could stop serving without nodeId, or nothing if it would not. */
   public Optional<String> findUnsafeStopReason(int nodeId) {
-    checkNodeId(nodeId);
-    return StopSafety.findUnsafeReason(this, nodeId);
+    return findUnsafeStopReason(NodeSelection.ofNode(nodeId));
+  }
+
+  /** Like the other overload, for nodes that stop together. */
+  public Optional<String> findUnsafeStopReason(NodeSelection stopped) {
+    stopped.nodeIds().forEach(this::checkNodeId);
+    return StopSafety.findUnsafeReason(this, stopped);
+  }
+
+  /** Returns the members in zone. */
+  public NodeSelection selectZone(String zone) {
+    List<NodeSummary> members =
+        nodes.stream().filter(node -> node.state() != NodeState.DECOMMISSIONED).toList();
+    List<Integer> nodeIds =
+        members.stream().filter(node -> node.zone().equals(zone)).map(NodeSummary::nodeId).toList();
+    if (nodeIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--zone is '%s'; the zones are %s"
+              .formatted(
+                  zone, members.stream().map(NodeSummary::zone).distinct().sorted().toList()));
+    }
+    return new NodeSelection("zone " + zone, nodeIds);
   }
 
   /** statuses holds the nodes that answered, by ID. */
@@ -204,6 +225,7 @@ public record ClusterStatus(
         groups.subList(0, map.getShardsCount()),
         groups.get(metadataGroup),
         listCutLinks(statuses.keySet().stream().sorted().toList(), Map.of(), statuses),
+        UpgradeStatus.create(map, statuses),
         LatentFaults.mapRestartObstacles(statuses),
         Stream.of(
                 BlockedDisks.findProblems(groups, statuses),

@@ -9,44 +9,48 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Decides whether every group keeps serving when one node stops. */
+/** Decides whether every group keeps serving when some nodes stop. */
 final class StopSafety {
   private StopSafety() {}
 
-  /** Returns why the cluster could stop serving without nodeId, or nothing if it would not. */
-  static Optional<String> findUnsafeReason(ClusterStatus status, int nodeId) {
-    // mutation operator-stop-relay: replace `needsRelay(group, nodeId)` with `false`
-    return findGroups(status, group -> needsReplica(group, nodeId))
+  /** Returns why the cluster could stop serving without stopped, or nothing if it would not. */
+  static Optional<String> findUnsafeReason(ClusterStatus status, NodeSelection stopped) {
+    // mutation operator-stop-relay: replace `needsRelay(group, stopped)` with `false`
+    return findGroups(status, group -> needsReplica(group, stopped))
         .map(
             groups ->
-                "without node %d, no majority of healthy replicas remains for %s"
-                    .formatted(nodeId, groups))
+                "without %s, no majority of healthy replicas remains for %s"
+                    .formatted(stopped.name(), groups))
         .or(
             () ->
-                findGroups(status, group -> needsRelay(group, nodeId))
+                findGroups(status, group -> needsRelay(group, stopped))
                     .map(
                         groups ->
-                            ("without node %d, which may be their relay, cut links separate the"
+                            ("without %s, which may be their relay, cut links separate the"
                                     + " remaining replicas of %s")
-                                .formatted(nodeId, groups)))
+                                .formatted(stopped.name(), groups)))
         .or(
             () ->
                 status.cutLinks().stream()
-                    .filter(link -> mayBeOnlyRelay(status, link, nodeId))
+                    .filter(link -> mayBeOnlyRelay(status, link, stopped))
                     .findFirst()
                     .map(
                         link ->
-                            "node %d may be the only relay of the cut link between nodes %d and %d"
-                                .formatted(nodeId, link.getFirst(), link.getLast())))
+                            "%s may be the only relay of the cut link between nodes %d and %d"
+                                .formatted(stopped.name(), link.getFirst(), link.getLast())))
         .or(
             () ->
                 status.metadata().leaderId() == null
                     ? Optional.of(
                         ("no leader of the metadata group answers, so the cluster map may be"
-                                + " outdated, and the groups that need node %d are unknown")
-                            .formatted(nodeId))
+                                + " outdated, and the groups that need %s are unknown")
+                            .formatted(stopped.name()))
                     : Optional.empty())
-        .or(() -> findRestartObstacle(status, nodeId));
+        .or(
+            () ->
+                stopped.nodeIds().stream()
+                    .flatMap(nodeId -> findRestartObstacle(status, nodeId).stream())
+                    .findFirst());
   }
 
   private static Optional<String> findRestartObstacle(ClusterStatus status, int nodeId) {
@@ -61,20 +65,20 @@ final class StopSafety {
         .map(groups -> ClusterProblems.formatGroups(groups, status.shards().size()));
   }
 
-  private static boolean needsReplica(GroupSummary group, int nodeId) {
+  private static boolean needsReplica(GroupSummary group, NodeSelection stopped) {
     return listVoterSets(group)
         .anyMatch(
             voterIds ->
-                voterIds.contains(nodeId)
-                    && selectRemainingIds(group, voterIds, nodeId).size() <= voterIds.size() / 2);
+                voterIds.stream().anyMatch(stopped::contains)
+                    && selectRemainingIds(group, voterIds, stopped).size() <= voterIds.size() / 2);
   }
 
   /** Any node can be a relay, also one without a replica of group, and relays change over time. */
-  private static boolean needsRelay(GroupSummary group, int nodeId) {
+  private static boolean needsRelay(GroupSummary group, NodeSelection stopped) {
     return listVoterSets(group)
         .anyMatch(
             voterIds -> {
-              Set<Integer> remainingIds = selectRemainingIds(group, voterIds, nodeId);
+              Set<Integer> remainingIds = selectRemainingIds(group, voterIds, stopped);
               int majorityCount = voterIds.size() / 2 + 1;
               return remainingIds.size() >= majorityCount
                   && Sets.combinations(remainingIds, majorityCount).stream()
@@ -83,13 +87,18 @@ final class StopSafety {
   }
 
   /** Transactions also need the links between groups, above all those to the timestamp oracle. */
-  private static boolean mayBeOnlyRelay(ClusterStatus status, List<Integer> link, int nodeId) {
-    return !link.contains(nodeId)
-        && link.stream().noneMatch(endId -> containsLink(status.cutLinks(), endId, nodeId))
+  private static boolean mayBeOnlyRelay(
+      ClusterStatus status, List<Integer> link, NodeSelection stopped) {
+    return link.stream().noneMatch(stopped::contains)
+        && stopped.nodeIds().stream()
+            .anyMatch(
+                nodeId ->
+                    link.stream()
+                        .noneMatch(endId -> containsLink(status.cutLinks(), endId, nodeId)))
         && Sets.intersection(
                 findConnectedIds(status, link.getFirst()), findConnectedIds(status, link.getLast()))
             .stream()
-            .allMatch(relayId -> relayId == nodeId);
+            .allMatch(stopped::contains);
   }
 
   /** A link without traffic is not checked, so only those inside a group are known to work. */
@@ -112,9 +121,9 @@ final class StopSafety {
   }
 
   private static Set<Integer> selectRemainingIds(
-      GroupSummary group, List<Integer> voterIds, int nodeId) {
+      GroupSummary group, List<Integer> voterIds, NodeSelection stopped) {
     return voterIds.stream()
-        .filter(id -> id != nodeId && group.healthyNodeIds().contains(id))
+        .filter(id -> !stopped.contains(id) && group.healthyNodeIds().contains(id))
         .collect(Collectors.toSet());
   }
 }

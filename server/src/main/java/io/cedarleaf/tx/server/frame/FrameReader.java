@@ -61,6 +61,11 @@ public final class FrameReader {
     return true;
   }
 
+  /** Returns the index of the record's header in the frame. */
+  public int getRecordOffset() {
+    return recordOffset;
+  }
+
   public RecordKind getKind() {
     return kind;
   }
@@ -97,7 +102,7 @@ public final class FrameReader {
     return body;
   }
 
-  /** Throws unless checkedFrame consists of a header and whole records of known kinds. */
+  /** Throws unless checkedFrame consists of a header and whole records. */
   public void validateFrame(ByteBuf checkedFrame) {
     wrapFrame(checkedFrame);
     while (readRecord()) {

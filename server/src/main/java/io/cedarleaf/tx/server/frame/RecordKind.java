@@ -16,17 +16,23 @@ public enum RecordKind {
   HEALTH_PROBE,
   MEMBERSHIP,
   LINK,
-  CHUNK;
+  CHUNK,
+
+  /** Any kind that a later cluster version has added. It must remain the last constant. */
+  UNKNOWN;
+
+  /** No release assigns this code. */
+  private static final byte UNKNOWN_CODE = FrameLayout.ROUTED_BIT - 1;
 
   private static final List<RecordKind> KINDS = List.of(values());
 
   static RecordKind fromCode(byte code) {
-    checkArgument(code >= 0 && code < KINDS.size(), "record kind=%s is unknown", code);
-    return KINDS.get(code);
+    checkArgument(code >= 0, "record kind=%s is negative", code);
+    return KINDS.get(Math.min(code, KINDS.size() - 1));
   }
 
   @SuppressWarnings("EnumOrdinal")
-  byte getCode() {
-    return (byte) ordinal();
+  public byte getCode() {
+    return this == UNKNOWN ? UNKNOWN_CODE : (byte) ordinal();
   }
 }

@@ -19,7 +19,9 @@ import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.proto.UnresolvedListRequest;
+import io.cedarleaf.tx.api.proto.VersionStatus;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.loop.context.Release;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.monitoring.SharedQuery;
 import io.cedarleaf.tx.server.runtime.LoopGroup;
@@ -57,6 +59,7 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       List<Integer> cutNodeIds,
       boolean metadataLeaderSilent,
       int shardsAwaitingSpaceCount,
+      Optional<VersionStatus> versionStatus,
       FileScrubber.Progress scrub) {}
 
   private final int nodeId;
@@ -307,6 +310,7 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
     Optional.ofNullable(findSlowness()).ifPresent(status::setSlowness);
     status
         .setNodeId(current.getNodeId())
+        .setReleaseName(Release.CURRENT.getName())
         .setMapVersion(peerServer.getPublishedMap().getVersion())
         .setOutboundConnectionCount(
             current.getThreads().stream().mapToInt(LoopThread::getConnectionCount).sum())
@@ -335,6 +339,7 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
         loop.listCutNodeIds(),
         loop.isMetadataLeaderSilent(),
         loop.countShardsAwaitingSpace(),
+        loop.findVersionStatus(),
         loop.getScrubProgress());
   }
 
@@ -343,6 +348,7 @@ public final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
     status.setMetadataLeaderSilent(loops.stream().anyMatch(LoopStatus::metadataLeaderSilent));
     status.setShardsAwaitingSpaceCount(
         loops.stream().mapToInt(LoopStatus::shardsAwaitingSpaceCount).sum());
+    loops.getFirst().versionStatus().ifPresent(status::setVersionStatus);
     status.setScrubProgress(1);
     for (LoopStatus loop : loops) {
       status.setScrubProgress(Math.min(status.getScrubProgress(), loop.scrub().fraction()));

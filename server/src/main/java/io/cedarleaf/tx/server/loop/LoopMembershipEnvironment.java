@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.VersionRange;
+import io.cedarleaf.tx.api.proto.VersionStatus;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
@@ -10,6 +12,7 @@ import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.messaging.LocalFrames;
 import io.cedarleaf.tx.server.membership.MembershipEnvironment;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** Gives the membership classes the network and disk of one loop. */
@@ -28,6 +31,16 @@ record LoopMembershipEnvironment(
   @Override
   public RandomGenerator getRandom() {
     return context.getRandom();
+  }
+
+  @Override
+  public VersionRange getSupportedVersions() {
+    return context.getRelease().getSupportedVersions();
+  }
+
+  @Override
+  public Optional<VersionStatus> findVersionStatus() {
+    return context.findVersionStatus();
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
+import io.cedarleaf.tx.api.proto.VersionStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.loop.context.LoopComponent;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
@@ -24,6 +25,7 @@ import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.lifecycle.AutomaticTrust;
 import io.cedarleaf.tx.server.loop.lifecycle.RecoveryHandler;
 import io.cedarleaf.tx.server.loop.lifecycle.ReplicaSet;
+import io.cedarleaf.tx.server.loop.lifecycle.UpgradeComponent;
 import io.cedarleaf.tx.server.loop.maintenance.LogCompactor;
 import io.cedarleaf.tx.server.loop.maintenance.ReplicaComparator;
 import io.cedarleaf.tx.server.loop.maintenance.ScrubComponent;
@@ -65,6 +67,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -123,6 +126,7 @@ public final class NodeLoop implements AutoCloseable {
       throws IOException {
     this.identity = identity;
     context = new LoopContext(identity, map, options, environment, this::endTurn);
+    var upgrades = new UpgradeComponent(context, markDirectory, replicasByGroup.values());
     disk =
         new LoopDisk(context, logDirectory, store, markDirectory, new IdleDiskProbe(environment));
     inbox = new RequestInbox(this, context);
@@ -207,6 +211,7 @@ public final class NodeLoop implements AutoCloseable {
             recoveries,
             automaticTrust,
             moves,
+            upgrades,
             membership);
     var handlers = new RecordHandlers();
     components.forEach(component -> component.registerHandlers(handlers));
@@ -269,7 +274,11 @@ public final class NodeLoop implements AutoCloseable {
 
   /** Handles a frame from another node or a sibling loop. Keeps no reference to its memory. */
   public void receive(ByteBuf frame) {
-    context.runTask(() -> router.routeFrame(frame, started));
+    context.runTask(
+        () -> {
+          context.getRelease().decodeFrame(frame);
+          router.routeFrame(frame, started);
+        });
   }
 
   /** Reports that nodeId has refused a connection, so that its groups need not wait for it. */
@@ -328,6 +337,11 @@ public final class NodeLoop implements AutoCloseable {
   /** Returns the size of the large intents in memory. */
   public long getIntentBytes() {
     return intentMemory.getTotalBytes();
+  }
+
+  /** Returns the state of the whole node, or nothing until all its loops have started. */
+  public Optional<VersionStatus> findVersionStatus() {
+    return context.findVersionStatus();
   }
 
   public int countShardsAwaitingSpace() {
@@ -478,7 +492,7 @@ public final class NodeLoop implements AutoCloseable {
       GroupStateMachine stateMachine = transactions.addReplica(group, log, store);
       return group == context.getShardMap().getMetadataGroup()
           ? new MetadataStateMachine(stateMachine, mapAgent, log, store)
-          : stateMachine;
+          : context.getRelease().adaptShard(stateMachine, identity, log, store);
     }
 
     @Override

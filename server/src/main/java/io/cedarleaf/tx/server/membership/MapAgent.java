@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.membership;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ClusterVersions;
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
@@ -201,10 +202,21 @@ public final class MapAgent {
   void learnMap(ClusterMap committedMap) {
     // After a data loss, the map lacks a node whose join only lost nodes had stored.
     if (committedMap.getVersion() > map.getVersion()
-        && committedMap.getNodesCount() > environment.getNodeId()) {
+        && committedMap.getNodesCount() > environment.getNodeId()
+        && keepsVersions(committedMap)) {
+      // This release would drop the fields of a later one when it applies a change to the map.
+      // mutation upgrade-learned-map: delete statement
+      Upgrades.checkCompatibility(environment.getSupportedVersions(), committedMap);
       map = committedMap;
       storeNewestMap();
     }
+  }
+
+  /** After a data loss, a map can have lower versions until this node's heartbeat raises them. */
+  private boolean keepsVersions(ClusterMap newerMap) {
+    ClusterVersions versions = newerMap.getVersions();
+    // mutation upgrade-versions-only-rise: replace statement with `return true;`
+    return Upgrades.mergeVersions(versions, map.getVersions()).equals(versions);
   }
 
   /** Sets the controller while this node leads the metadata group, and null afterward. */
@@ -266,6 +278,7 @@ public final class MapAgent {
             .setDiskWaitTicks(diskWaitTicks)
             .setDiskSpace(diskSpace)
             .setUnconfirmedNonce(requiredVersion == Long.MAX_VALUE ? nonce : 0);
+    environment.findVersionStatus().ifPresent(heartbeat::setVersionStatus);
     if (spaceReport.getReserveBytes() > 0) {
       heartbeat.setSpaceReport(spaceReport);
     }

@@ -33,6 +33,9 @@ final class MapChanges {
         change.addShardNumbers(shard);
       }
     }
+    if (map.hasVersions()) {
+      changed.setVersions(map.getVersions());
+    }
     if (map.getMetadata().getChangedVersion() > baseVersion) {
       changed.setMetadata(map.getMetadata());
     }
@@ -58,6 +61,9 @@ final class MapChanges {
       } else {
         result.setShards(change.getShardNumbers(index), changed.getShards(index));
       }
+    }
+    if (changed.hasVersions()) {
+      result.setVersions(changed.getVersions());
     }
     if (changed.hasMetadata()) {
       result.setMetadata(changed.getMetadata());

@@ -59,6 +59,7 @@ final class MapController {
   private final MapAnnouncer announcer;
   private final MoveConstraintTracker constraintTracker = new MoveConstraintTracker();
   private final SpaceTracker spaceTracker = new SpaceTracker();
+  private final UpgradePlanner upgrades = new UpgradePlanner(this::isLive);
   private final Map<Integer, Long> contactTicks = new HashMap<>();
   private final Map<Integer, MoveResult> moveResults = new TreeMap<>();
   private final Map<Integer, LossReport> lossReports = new TreeMap<>();
@@ -96,6 +97,7 @@ final class MapController {
     constraintTracker.addMessage(sourceId, message, agent.getMap(), nowTick);
     if (message.hasHeartbeat()) {
       spaceTracker.addReport(sourceId, message.getSpaceReport());
+      upgrades.addStatus(sourceId, message.getVersionStatus());
       // The answer carries what the node lacks.
       announcer.removeNode(sourceId);
       if (message.getUnconfirmedNonce() != 0) {
@@ -192,12 +194,13 @@ final class MapController {
     lossReports.clear();
     moveResults.values().forEach(result -> finishMove(editor, result));
     moveResults.clear();
+    upgrades.advanceVersions(editor);
     NodeHealth health = assessHealth(map);
     // Before that, a node may be missing only because its first heartbeat is still to come.
     if (nowTick < getLivenessTimeoutTicks() / 2) {
       return editor.getMap();
     }
-    var commands = new MembershipCommands(editor, health, spaceTracker);
+    var commands = new MembershipCommands(editor, health, spaceTracker, upgrades);
     for (QueuedCommand command : queuedCommands.values()) {
       String refusal = commands.applyCommand(command.request());
       pendingResults.add(new PendingResult(command, requireNonNullElse(refusal, "")));

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.membership;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ClusterVersions;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -87,6 +88,13 @@ final class MapEditor {
 
   void putSettings(MoveSettings settings) {
     map = beginEdit().setMoveSettings(settings).build();
+  }
+
+  /** Makes no edit if the map has versions already. */
+  void putVersions(ClusterVersions versions) {
+    if (!versions.equals(map.getVersions())) {
+      map = beginEdit().setVersions(versions).build();
+    }
   }
 
   private ClusterMap.Builder beginEdit() {

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.server.config.ConfigurationException;
 import io.cedarleaf.tx.server.config.NodeConfig;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks operator commands and applies them to the next map. Methods return a refusal or null. */
@@ -26,8 +27,11 @@ final class MembershipCommands {
   private final MapEditor editor;
   private final NodeHealth health;
   private final SpaceTracker spaceTracker;
+  private final UpgradePlanner upgrades;
 
-  MembershipCommands(MapEditor editor, NodeHealth health, SpaceTracker spaceTracker) {
+  MembershipCommands(
+      MapEditor editor, NodeHealth health, SpaceTracker spaceTracker, UpgradePlanner upgrades) {
+    this.upgrades = upgrades;
     this.spaceTracker = spaceTracker;
     this.editor = editor;
     this.health = health;
@@ -45,6 +49,7 @@ final class MembershipCommands {
       case MOVE_SETTINGS -> changeSettings(command.getMoveSettings());
       case SPLIT_SHARD_COUNT ->
           SplitPlanner.startSplit(editor, command.getSplitShardCount(), health, spaceTracker);
+      case FINALIZE_VERSION -> upgrades.prepareVersion(editor, command.getFinalizeVersion());
       case BODY_NOT_SET -> "the membership command is empty";
     };
   }
@@ -70,6 +75,13 @@ final class MembershipCommands {
             .formatted(node.getClientAddress(), node.getNodeId());
       }
     }
+    Optional<String> incompatibility =
+        Upgrades.findIncompatibility(joining.getSupportedVersions(), map);
+    // A member that cannot start would block the upgrade.
+    // mutation upgrade-join-version: replace condition with `false`
+    if (incompatibility.isPresent()) {
+      return incompatibility.get();
+    }
     if (map.getNodesCount() >= MAX_NODE_COUNT) {
       return "all %d node IDs are assigned".formatted(MAX_NODE_COUNT);
     }
@@ -77,6 +89,7 @@ final class MembershipCommands {
         joining.toBuilder()
             .setNodeId(map.getNodesCount())
             .clearState()
+            .clearSupportedVersions()
             .setUnknownFields(UnknownFieldSet.getDefaultInstance()));
     return null;
   }

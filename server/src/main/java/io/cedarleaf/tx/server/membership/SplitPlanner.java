@@ -39,6 +39,12 @@ final class SplitPlanner {
     if (map.hasSplit()) {
       return "the split into %d shards has not ended".formatted(map.getShardsCount());
     }
+    // A shard and its new half must have one version, since the copied rows keep their formats.
+    // mutation upgrade-no-split: replace condition with `false`
+    if (Upgrades.getPhase(map) != Upgrades.Phase.FINALIZED) {
+      return "the upgrade to cluster version %d is not complete yet"
+          .formatted(Upgrades.getPreparedVersion(map));
+    }
     if (shardCount != 2 * map.getShardsCount()) {
       return "the shard count is %d; a split doubles the present %d to %d"
           .formatted(shardCount, map.getShardsCount(), 2 * map.getShardsCount());

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterators;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.config.NodeConfig;
+import io.cedarleaf.tx.server.membership.UnsupportedVersionException;
+import io.cedarleaf.tx.server.membership.Upgrades;
+import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
@@ -79,6 +82,43 @@ class MetadataLoaderTest {
     assertThatThrownBy(() -> startNode(path, newMap.toBuilder().setClusterId("other").build()))
         .hasMessageContaining("belongs to cluster other");
     assertThat(startNode(path, BootstrapTest.EXISTING_MAP, newMap)).isEqualTo(newMap);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "upgrade-obtained-map",
+      rule = "An empty disk stores no map whose version its release does not support.")
+  void emptyDiskRefusesAClusterOfALaterVersion() {
+    assertThatThrownBy(() -> startNode(path, createMapOfNextVersion()))
+        .isInstanceOf(UnsupportedVersionException.class);
+
+    assertThat(DataDirectory.holdsNode(path)).isFalse();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "upgrade-directory-unchanged",
+      rule = "A release refuses a directory of a later version before it changes a file.")
+  void refusesADirectoryOfALaterVersionUnchanged() throws Exception {
+    try (var directory = new DataDirectory(path)) {
+      directory.writeMetadata(
+          NodeMetadata.newBuilder()
+              .setNodeId(1)
+              .setLoopCount(1)
+              .setClusterMap(createMapOfNextVersion())
+              .build());
+    }
+    deleteFiles("node.meta.copy");
+
+    assertThatThrownBy(() -> startNode(path, BootstrapTest.EXISTING_MAP))
+        .hasMessageContaining("start the node with the newer release");
+    assertThat(path.resolve("node.meta.copy")).doesNotExist();
+  }
+
+  private static ClusterMap createMapOfNextVersion() {
+    ClusterMap.Builder map = BootstrapTest.EXISTING_MAP.toBuilder();
+    map.getVersionsBuilder().setPrepared(Upgrades.SUPPORTED_VERSIONS.getMaxVersion() + 1);
+    return map.build();
   }
 
   private ClusterMap startNode(Path dataPath, ClusterMap... peerMaps)

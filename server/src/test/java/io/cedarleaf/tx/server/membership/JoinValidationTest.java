@@ -57,7 +57,10 @@ class JoinValidationTest {
 
   private String joinNode(NodeDescriptor.Builder node) {
     return new MembershipCommands(
-            editor, new NodeHealth(new BitSet(), new BitSet()), new SpaceTracker())
+            editor,
+            new NodeHealth(new BitSet(), new BitSet()),
+            new SpaceTracker(),
+            new UpgradePlanner(_ -> true))
         .applyCommand(
             CommandRequest.newBuilder()
                 .setCommand(MembershipCommand.newBuilder().setJoin(node))

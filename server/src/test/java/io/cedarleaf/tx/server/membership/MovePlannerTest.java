@@ -346,7 +346,8 @@ class MovePlannerTest {
   private String applyCommand(MembershipCommand.Builder command, long baseVersion) {
     var editor = new MapEditor(map);
     String refusal =
-        new MembershipCommands(editor, createHealth(), new SpaceTracker())
+        new MembershipCommands(
+                editor, createHealth(), new SpaceTracker(), new UpgradePlanner(_ -> true))
             .applyCommand(
                 CommandRequest.newBuilder()
                     .setCommand(command)

@@ -22,6 +22,7 @@ final class RocksOptionsFactory {
   private static final long MEMTABLE_BYTES = 16L << 30;
 
   private static final int WRITE_STEP_BYTES = 256 << 10;
+  private static final int TABLE_FORMAT_VERSION = 7;
 
   private final RocksResources resources;
   private final boolean damaged;
@@ -85,6 +86,8 @@ final class RocksOptionsFactory {
     // Prefix filters grow only with the partition count, and are much faster in one piece.
     var tableConfig =
         new BlockBasedTableConfig()
+            // A newer library must not raise it, or a rollback could not read the files.
+            .setFormatVersion(TABLE_FORMAT_VERSION)
             .setBlockCache(resources.cache)
             .setFilterPolicy(register(new BloomFilter(10)))
             .setWholeKeyFiltering(pointLookups)

@@ -39,6 +39,14 @@ public interface ReplicatedLog {
     return false;
   }
 
+  /**
+   * Returns the cluster version of the entry that is being applied, or was applied last. It alone
+   * selects the formats of entries, results and rows. It is constant while the state machine leads.
+   */
+  default int getGroupVersion() {
+    return 1;
+  }
+
   /** Returns null unless the disk of a voter is nearly full. */
   default @Nullable DiskShortage getDiskShortage() {
     return null;

@@ -3,14 +3,17 @@ package io.cedarleaf.tx.server.loop.context;
 import io.cedarleaf.tx.api.NodeGrid;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.VersionStatus;
 import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.raft.memory.BufferPool;
+import io.cedarleaf.tx.server.membership.Upgrades;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,6 +34,7 @@ public final class LoopContext implements StorageEnvironment {
   private ClusterMap map;
   private ShardMap shardMap;
   private NodeGrid grid;
+  private int fileVersion;
   private long taskStartNanos;
   private boolean turnScheduled;
   private boolean warm = true;
@@ -52,6 +56,7 @@ public final class LoopContext implements StorageEnvironment {
     this.entryMemory =
         new EntryMemory(options.raft(), environment.getMemoryBudget(), identity.loopCount());
     this.options = options;
+    this.fileVersion = Upgrades.getPreparedVersion(map);
     this.environment = environment;
     this.turnTask = () -> runGuarded(endTurn);
   }
@@ -73,6 +78,33 @@ public final class LoopContext implements StorageEnvironment {
     map = storedMap;
     shardMap = ShardMap.of(storedMap);
     grid = new NodeGrid(storedMap);
+  }
+
+  public Release getRelease() {
+    return environment.getRelease();
+  }
+
+  /** Returns the cluster version whose messages this loop sends. */
+  public int getActiveVersion() {
+    // mutation upgrade-message-gate: replace `Upgrades.getActiveVersion(map)` with
+    // `getRelease().getSupportedVersions().getMaxVersion()`
+    return Upgrades.getActiveVersion(map);
+  }
+
+  /**
+   * Returns the cluster version of this loop's files, above which it applies and installs nothing.
+   */
+  public int getFileVersion() {
+    return fileVersion;
+  }
+
+  public void setFileVersion(int version) {
+    fileVersion = version;
+  }
+
+  /** Returns the state of the whole node, or nothing until all its loops have started. */
+  public Optional<VersionStatus> findVersionStatus() {
+    return getNodeResources().versions().findNodeStatus(identity);
   }
 
   public ShardMap getShardMap() {

@@ -20,6 +20,10 @@ public interface LoopEnvironment {
 
   RandomGenerator getRandom();
 
+  default Release getRelease() {
+    return Release.CURRENT;
+  }
+
   /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
   default void recordStage(CommitStage stage, long durationNanos) {}
 

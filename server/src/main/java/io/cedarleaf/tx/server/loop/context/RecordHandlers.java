@@ -37,10 +37,13 @@ public final class RecordHandlers {
     }
   }
 
-  /** Throws unless every kind has a handler. */
+  /** Throws unless every known kind has a handler. */
   public void checkComplete() {
     for (RecordKind kind : RecordKind.values()) {
-      checkState(handlersByKind.containsKey(kind), "kind=%s has no handler", kind);
+      checkState(
+          kind == RecordKind.UNKNOWN || handlersByKind.containsKey(kind),
+          "kind=%s has no handler",
+          kind);
     }
   }
 

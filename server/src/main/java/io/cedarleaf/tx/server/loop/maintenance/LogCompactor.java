@@ -92,6 +92,8 @@ public final class LogCompactor implements LoopComponent {
     long flushBytes = Math.min(options.flushBytes(), computeMaxLogBytes() / 2);
     return (context.getNowNanos() - lastFlushNanos >= options.flushInterval().toNanos()
             || disk.getAppendedBytes() - lastFlushAppendedBytes >= flushBytes
+            || replicas.stream()
+                .anyMatch(replica -> replica.isRunning() && replica.getVersion().isUnflushed())
             || disk.getStore().isWriteBufferAlmostFull())
         && (disk.getStore().isCollectionPending()
             || replicas.stream().anyMatch(LogCompactor::hasUnflushedEntries));

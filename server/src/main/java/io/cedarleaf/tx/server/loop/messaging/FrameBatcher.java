@@ -20,6 +20,7 @@ import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -361,8 +362,9 @@ public final class FrameBatcher implements LoopComponent {
   private void sendFrame(Link link) {
     context.countEvent(LoopEvent.FRAME_SENT);
     budget.countFrame();
-    environment.sendToNode(
-        link.nodeId, link.frame.finishFrame(context.getNodeId(), getIntervalMicros()));
+    ByteBuf frame = link.frame.finishFrame(context.getNodeId(), getIntervalMicros());
+    context.getRelease().encodeFrame(frame, context.getActiveVersion());
+    environment.sendToNode(link.nodeId, frame);
     link.sentNanos = context.getTaskStartNanos();
     if (link.hasPayload
         && ++link.unansweredFrameCount == MIN_UNANSWERED_FRAME_COUNT

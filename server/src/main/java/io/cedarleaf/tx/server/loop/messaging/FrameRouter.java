@@ -53,7 +53,11 @@ public final class FrameRouter {
       // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
       // then discards it, as it knows no such call.
       int target = reader.getTarget();
-      if (reader.isRouted() && reader.getDestinationNodeId() != identity.nodeId()) {
+      // mutation upgrade-unknown-record: replace condition with `false`
+      if (reader.getKind() == RecordKind.UNKNOWN) {
+        // The other records of the frame may carry the map that tells this node to stop.
+        context.countEvent(LoopEvent.UNKNOWN_RECORD_DROPPED);
+      } else if (reader.isRouted() && reader.getDestinationNodeId() != identity.nodeId()) {
         if (started) {
           frameBatcher.forwardRecord(reader);
         }
@@ -75,6 +79,7 @@ public final class FrameRouter {
       checkArgument(
           record.readRecord()
               && record.getKind() != RecordKind.CHUNK
+              && record.getKind() != RecordKind.UNKNOWN
               && !record.isRouted()
               && identity.ownsGroup(record.getTarget()),
           "chunks have formed no record for this loop");

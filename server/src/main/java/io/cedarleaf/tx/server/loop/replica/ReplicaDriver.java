@@ -58,6 +58,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   private final GroupStateMachine stateMachine;
   private final Predicate<DirectBuffer> proposalVerifier;
   private final LogRetention retention;
+  private final ReplicaVersion version;
   private final PeerReports peerReports;
   private final ConfirmationQueue confirmations;
   private final ComparisonState comparison;
@@ -69,6 +70,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   private final LeaderChangeTracker leaderChanges;
 
   private long leadingTerm = NOT_LEADING;
+
+  /** A term of this leader with an applied entry, in which the state machine has yet to lead. */
+  private long pendingTerm = NOT_LEADING;
 
   /** The last term in which this replica led Raft during a quarantine. It never serves in it. */
   private long quarantinedTerm = NOT_LEADING;
@@ -116,6 +120,8 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     peerReports = new PeerReports(context.getNowNanos());
     comparison = new ComparisonState(group, context, disk.getMarks());
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
+    version = new ReplicaVersion(group, context, raft, retention);
+    version.restoreCheckpoint(checkpoint);
     checkpointIndex = checkpoint.getIndex();
     io = new ReplicaIo(this, context, disk, host);
     memoryAccount = context.getEntryMemory().openAccount(raft);
@@ -149,6 +155,23 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
 
   public LogRetention getRetention() {
     return retention;
+  }
+
+  public ReplicaVersion getVersion() {
+    return version;
+  }
+
+  /**
+   * Starts an election if this replica serves at an earlier cluster version than the active one.
+   */
+  public void endOutdatedTerm() {
+    if (leadingTerm != NOT_LEADING
+        && version.isOutdated()
+        && raft.canPropose()
+        && getVoterIds().contains(context.getNodeId())) {
+      raft.restartLeadership();
+      markRaftChanged();
+    }
   }
 
   public ComparisonState getComparison() {
@@ -472,6 +495,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   /** Continues from a snapshot that the store holds durably. */
   public void finishInstall(SnapshotMetadata metadata) {
     comparison.reportRowsReplaced();
+    version.restoreCheckpoint(metadata);
     checkpointIndex = metadata.getIndex();
     io.reportSnapshotInstalled(metadata.getIndex());
     raft.finishSnapshotInstall();
@@ -503,6 +527,11 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   @Override
   public DataLoss getLastLoss() {
     return raft.getMembership().getLastLoss();
+  }
+
+  @Override
+  public int getGroupVersion() {
+    return version.getAppliedVersion();
   }
 
   @Override
@@ -555,7 +584,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         return false;
       }
       LogEntry next = raft.peekCommittedEntry();
-      if (next == null || (next.hasData() && !intentAccount.prepareEntry(next.getBody()))) {
+      if (next == null
+          || !version.canApply(next)
+          || (next.hasData() && !intentAccount.prepareEntry(next.getBody()))) {
         break;
       }
       LogEntry entry = requireNonNull(raft.pollCommittedEntry());
@@ -564,7 +595,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         stateMachine.applyEntry(
             entry.getIndex(), entry.getBody(), 0, entry.getBody().capacity(), logPosition);
       } else if (entry.hasMembership()) {
-        countDemotion(entry.parseMembership());
+        Membership membership = entry.parseMembership();
+        countDemotion(membership);
+        version.applyMembership(membership);
       }
       comparison.reportApplied(entry.getIndex());
       if (intentAccount.reportEntryApplied()) {
@@ -575,11 +608,25 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
           && raft.isLeader()
           && entry.getTerm() == raft.getTerm()
           && !isQuarantined()) {
-        leadingTerm = entry.getTerm();
-        context.countEvent(LoopEvent.LEADERSHIP_STARTED);
-        stateMachine.startLeading(leadingTerm);
+        pendingTerm = entry.getTerm();
+        startLeadingIfCurrent();
       }
     }
+    // A transfer that has failed may have kept the version from being proposed.
+    startLeadingIfCurrent();
     return true;
+  }
+
+  private void startLeadingIfCurrent() {
+    if (pendingTerm == raft.getTerm()
+        && raft.isLeader()
+        && isRunning()
+        && !isQuarantined()
+        && version.raiseVersion()) {
+      leadingTerm = pendingTerm;
+      pendingTerm = NOT_LEADING;
+      context.countEvent(LoopEvent.LEADERSHIP_STARTED);
+      stateMachine.startLeading(leadingTerm);
+    }
   }
 }

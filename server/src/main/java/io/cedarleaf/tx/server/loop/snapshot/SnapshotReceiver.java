@@ -64,7 +64,10 @@ public final class SnapshotReceiver implements LoopComponent {
       install.receive(message);
     } else if (result != null && result.transferId() == transferId) {
       sendStatus(group, sourceId, transferId, 0, result.status());
-    } else if (install == null && message.hasOffer() && awaitsExport(replica, message.getOffer())) {
+    } else if (install == null
+        && message.hasOffer()
+        && (!replica.getVersion().acceptsSnapshot(message.getOffer().getMetadata())
+            || awaitsExport(replica, message.getOffer()))) {
       sendStatus(group, sourceId, transferId, 0, SnapshotStatus.REFUSED);
     } else if (install == null
         && message.hasOffer()

@@ -32,6 +32,9 @@ command -v "${CHROMIUM:-chromium}" >/dev/null || missing_packages+=(chromium)
 command -v python3 >/dev/null || missing_packages+=(python3)
 command -v cc >/dev/null || missing_packages+=(gcc libc6-dev)
 command -v openssl >/dev/null || missing_packages+=(openssl)
+for entry in nginx:nginx-light dnsmasq:dnsmasq-base ip:iproute2; do
+  PATH=$PATH:/usr/sbin command -v "${entry%:*}" >/dev/null || missing_packages+=("${entry#*:}")
+done
 command -v promtool >/dev/null || missing_packages+=(prometheus)
 command -v initdb >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
   missing_packages+=(postgresql)

@@ -1,5 +1,6 @@
+import { isDeepStrictEqual } from "node:util";
 import { chromium, type Browser, type Page } from "playwright-core";
-import { runCommand } from "./commands.js";
+import { runCommand, waitUntil } from "./commands.js";
 
 const BROWSER_ARGUMENTS = [
   "--disable-gpu",
@@ -26,4 +27,14 @@ export async function waitForText(
 export async function submitToken(page: Page, token: string): Promise<void> {
   await page.getByLabel("Token").fill(token);
   await page.getByRole("button", { name: "Show status" }).click();
+}
+
+export async function waitForSameProblems(
+  page: Page,
+  getStatusText: () => Promise<string>,
+): Promise<void> {
+  await waitUntil("the page has the problems of the status command", async () => {
+    const { problems } = JSON.parse(await getStatusText()) as { problems: string[] };
+    return isDeepStrictEqual(await page.locator("#problems li").allTextContents(), problems);
+  });
 }

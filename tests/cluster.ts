@@ -2,11 +2,11 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
 import { CedartxClient, type ClientOptions, type Key } from "../clients/typescript/src/index.js";
 import { runCedartx } from "./commands.js";
 
-const WAIT_TIMEOUT_MILLIS = 60_000;
+export { waitUntil } from "./commands.js";
+
 export const directory =
   process.env.CLUSTER_DIRECTORY ?? assert.fail("run the tests with npm test");
 
@@ -46,15 +46,4 @@ export async function getStatusText(): Promise<string> {
 
 export async function restartNodes(): Promise<void> {
   await runCedartx("cluster", "start", `--data-directory=${directory}`);
-}
-
-export async function waitUntil(
-  description: string,
-  condition: () => boolean | Promise<boolean>,
-): Promise<void> {
-  const deadlineMillis = performance.now() + WAIT_TIMEOUT_MILLIS;
-  while (!(await condition())) {
-    assert.ok(performance.now() < deadlineMillis, `timed out waiting until ${description}`);
-    await sleep(50);
-  }
 }

@@ -1,8 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isDeepStrictEqual } from "node:util";
-import type { Page } from "playwright-core";
 import { AbortedError, generateId } from "../clients/typescript/src/index.js";
 import {
   createClient,
@@ -13,9 +11,8 @@ import {
   readToken,
   restartNodes,
   signalNode,
-  waitUntil,
 } from "./cluster.js";
-import { launchBrowser, submitToken, waitForText } from "./browser.js";
+import { launchBrowser, submitToken, waitForSameProblems, waitForText } from "./browser.js";
 
 const MARKUP_KEY = '<img src="x" onerror="document.title=1"><b>bold</b>';
 const LONG_KEY_PREFIX = "x".repeat(300);
@@ -54,13 +51,6 @@ async function generateFailingCommits(nodeId: number, signal: AbortSignal): Prom
     });
     assert.match(await response.text(), /UNKNOWN|UNAVAILABLE|OVERLOADED/);
   }
-}
-
-async function waitForSameProblems(page: Page): Promise<void> {
-  await waitUntil("the page has the problems of the status command", async () => {
-    const { problems } = JSON.parse(await getStatusText()) as { problems: string[] };
-    return isDeepStrictEqual(await page.locator("#problems li").allTextContents(), problems);
-  });
 }
 
 test("the status page follows a cluster under load through a node's failure", async (context) => {
@@ -126,7 +116,7 @@ test("the status page follows a cluster under load through a node's failure", as
   signalNode(2, "SIGKILL");
   await waitForText(page, "#health.degraded", "12 of 12 shards are serving. 2 of 3 nodes are up.");
   await waitForText(page, "#problems li", /^Node 2 .* Restart it/);
-  await waitForSameProblems(page);
+  await waitForSameProblems(page, getStatusText);
   await page.getByRole("button", { name: "oracle" }).click();
   await waitForText(page, "#replicas caption", "the oracle");
   await waitForText(page, "#replicas tr", /^2no answer/);
@@ -141,7 +131,7 @@ test("the status page follows a cluster under load through a node's failure", as
     "#problems li",
     "A majority of the replicas is down. Restart nodes [0, 2]",
   );
-  await waitForSameProblems(page);
+  await waitForSameProblems(page, getStatusText);
   const outageController = new AbortController();
   const failingLoad = generateFailingCommits(1, outageController.signal);
   await waitForText(page, "#health.failed", "100% of the requests fail.").finally(() => {

@@ -13,7 +13,7 @@ import {
 } from "./errors.js";
 import { FeedClient } from "./feeds.js";
 import { HotSlots } from "./hot-slots.js";
-import { fetchOverHttp1 } from "./http1-fetch.js";
+import { createSelectingFetch } from "./address-selector.js";
 import { generateId, getHomeSlot, getSlot } from "./ids.js";
 import { copyPosition } from "./entry-position.js";
 import { normalizeOptions } from "./options.js";
@@ -100,7 +100,7 @@ export class CedartxClient {
     this.#dispatcher = new Dispatcher(
       new Router(
         origins,
-        (origin) => new Endpoint(origin, options.fetch ?? fetchOverHttp1, binding),
+        (origin) => new Endpoint(origin, options.fetch ?? createSelectingFetch(origin), binding),
       ),
       binding,
       {

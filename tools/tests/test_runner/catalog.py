@@ -20,7 +20,7 @@ CLUSTER_MODULES = {"cli", "harness"}
 MAX_CLASSES_PER_JVM = 16
 # These start first, so that no worker ends long after the others.
 SLOW_JOB_PATTERN = re.compile(
-    r"^archive|^lint|^mutations|^simulation|ContinuousBackup|StandbyCluster|"
+    r"^archive|^deployment|^lint|^mutations|^simulation|ContinuousBackup|StandbyCluster|"
     r"ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RollingUpgrade|RequestLimits|status-page"
 )
 JAVA_OPTIONS = [
@@ -101,6 +101,9 @@ def list_jobs(name_pattern: str, temporary_directory: Path) -> Catalog:
         name = file.name.removesuffix(".test.ts")
         command = ["node", "target/typescript/tests/run.js", name]
         catalog.real_time.append(Job(f"typescript.{name}", command, ROOT))
+    for file in sorted((ROOT / "tests/deployment").glob("*.test.ts")):
+        name = file.name.removesuffix(".test.ts")
+        catalog.real_time.append(Job(f"deployment.{name}", ["tests/deployment/run", name], ROOT))
     for directory in sorted({file.parent for file in ROOT.glob("tools/*/test_*.py")}):
         command = [sys.executable, "-B", "-m", "unittest"]
         catalog.deterministic.append(Job(f"python.{directory.name}", command, directory))

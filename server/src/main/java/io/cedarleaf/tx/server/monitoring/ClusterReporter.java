@@ -95,7 +95,9 @@ final class ClusterReporter {
               }
               addReports(result, queries);
               return CompletableFuture.completedFuture(
-                  result.setDiagnosis(PageDiagnosis.convertStatus(status)).build());
+                  result
+                      .setDiagnosis(PageDiagnosis.convertStatus(status, ShardMap.of(map)))
+                      .build());
             },
             CommonPools.blockingTaskExecutor());
   }

@@ -56,7 +56,7 @@ final class PageDiagnosis {
         new NodeReplies(map, statuses, failures, unreachableIds, partitionedIds));
   }
 
-  static Diagnosis convertStatus(ClusterStatus status) {
+  static Diagnosis convertStatus(ClusterStatus status, ShardMap shardMap) {
     var diagnosis =
         Diagnosis.newBuilder().setServing(status.serving()).addAllProblems(status.problems());
     for (NodeSummary node : status.nodes()) {
@@ -67,14 +67,18 @@ final class PageDiagnosis {
           .setLeaderCount(node.leaderCount())
           .setMaxLag(node.maxLag());
     }
-    status.shards().forEach(shard -> diagnosis.addShards(convertGroup(shard)));
-    return diagnosis.setOracle(convertGroup(status.metadata())).build();
+    for (int shard = 0; shard < status.shards().size(); shard++) {
+      diagnosis.addShards(convertGroup(status.shards().get(shard), shardMap.getGroup(shard)));
+    }
+    return diagnosis
+        .setOracle(convertGroup(status.metadata(), shardMap.getMetadataGroup()))
+        .build();
   }
 
-  private static Diagnosis.Group convertGroup(GroupSummary group) {
+  private static Diagnosis.Group convertGroup(GroupSummary group, int groupNumber) {
     var result =
         Diagnosis.Group.newBuilder()
-            .setGroup(group.group())
+            .setGroup(groupNumber)
             .setAcceptsRequests(group.acceptsRequests());
     Integer leaderId = group.leaderId();
     if (leaderId != null) {

@@ -32,10 +32,10 @@ RAM_DISK_DIRECTORY = "/dev/shm"
 GENERATOR_JVM_OPTIONS = "-Xms12g -Xmx12g -XX:+PerfDisableSharedMem"
 
 
-def parse_arguments() -> argparse.Namespace:
+def create_parser(program: str, description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        prog="tools/benchmark/headline",
-        description=__doc__,
+        prog=program,
+        description=description,
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
@@ -55,6 +55,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--details", action="store_true", help="print every figure before the summary")
     for target in ["jvm", "node", "generator"]:
         add(f"--{target}-option", action="append", default=[], help="repeatable")
+    return parser
+
+
+def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     arguments = parser.parse_args()
     arguments.cpus = sorted(os.sched_getaffinity(0))
     if not 0 < NODE_COUNT * arguments.cores < len(arguments.cpus):
@@ -185,7 +189,7 @@ class Benchmark:
 
 
 def main() -> int:
-    arguments = parse_arguments()
+    arguments = parse_arguments(create_parser("tools/benchmark/headline", __doc__))
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as cleanup:
         if arguments.output_directory:
@@ -205,4 +209,5 @@ def main() -> int:
     return VOID_EXIT_CODE if any(fields.get("void") for fields in lines.values()) else 0
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

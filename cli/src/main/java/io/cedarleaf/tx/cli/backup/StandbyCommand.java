@@ -123,6 +123,10 @@ public final class StandbyCommand {
             "%s is the backup of cluster %s, but this is cluster %s; pass the --endpoints of the primary"
                 .formatted(archive.target(), archive.clusterId(), connection.map.getClusterId()));
       }
+      if (connection.map.getSplit().getSerializedSize() > 0) {
+        throw new CommandException(
+            "the cluster's shards are being split, so nothing was changed; wait until that has ended");
+      }
       long end = archive.readNewestFile().end();
       if (connection.fetchTimestamp() - end > Timestamps.toInterval(MAX_ARCHIVE_LAG)) {
         throw new CommandException(

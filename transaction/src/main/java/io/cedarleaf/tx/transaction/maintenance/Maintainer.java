@@ -90,6 +90,16 @@ public final class Maintainer {
         new SlotSet(
             Math.max(request.getShardCount(), leadership.context.shardMap.getInitialShardCount()),
             request.getShard());
+    // These must reach every slot, and a new shard inherits only what precedes its handover.
+    if ((request.hasRestore() || request.hasRaiseFenceEpoch())
+        && !slots.equals(leadership.state.splits.getSlots())) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "shard %d is being split; run the command again once the split has ended"
+              .formatted(leadership.shard));
+      return;
+    }
     switch (request.getBodyCase()) {
       case DESCRIBE ->
           leadership.confirmLeadership(
@@ -103,13 +113,7 @@ public final class Maintainer {
       case READ_PAGE -> readPage(request.getReadPage(), slots, responder);
       case RESTORE -> {
         RestoreRequest restore = request.getRestore();
-        if (!slots.equals(leadership.state.splits.getSlots())) {
-          leadership.sendRefusal(
-              responder,
-              RefusalCode.INVALID_ARGUMENT,
-              "shard %d is being split; restore once the split has ended"
-                  .formatted(leadership.shard));
-        } else if (restore.hasBeginSnapshot()) {
+        if (restore.hasBeginSnapshot()) {
           beginRestore(restore, responder);
         } else if (restore.hasFinish()) {
           leadership.timestampClient.fetchTimestamp(

@@ -81,6 +81,8 @@ public final class ProposalQueue {
     fullEntries.clear();
     openEntry.clear();
     proposers.clear();
+    // A held command, such as a fence, may have closed the queue.
+    sealed = false;
     propose(command, proposer);
     isHeld = false;
     closeQueue();

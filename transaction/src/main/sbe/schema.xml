@@ -232,6 +232,7 @@
     <field name="idHigh" id="1" type="int64"/>
     <field name="idLow" id="2" type="int64"/>
     <field name="priority" id="3" type="int64"/>
+    <field name="fingerprint" id="6" type="int64" description="Of the steps, from the node that encoded them."/>
     <field name="timeoutMillis" id="4" type="int32"/>
     <field name="isTraced" id="5" type="uint8" description="1 if the client has asked for a trace."/>
   </sbe:message>

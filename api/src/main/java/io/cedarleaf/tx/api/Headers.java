@@ -17,6 +17,9 @@ public final class Headers {
   /** In a gRPC call: the size above which a result is replaced with Response.result_withheld. */
   public static final String MAX_RESULT_BYTES = "cedartx-max-result-bytes";
 
+  /** In a gRPC call: results may have a {@link ValueEnvelope}. A node that agrees repeats it. */
+  public static final String ENVELOPES = "cedartx-envelopes";
+
   /** In an ExecuteStream call: asks for empty batches while a request message arrives slowly. */
   public static final String UPLOAD_PROGRESS = "cedartx-upload-progress";
 

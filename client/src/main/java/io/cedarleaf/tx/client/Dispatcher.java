@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.MessageValues;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -91,7 +93,11 @@ final class Dispatcher {
   CompletableFuture<Response> submit(Request request) {
     ByteString serializedRequest;
     try {
-      RequestView view = RequestValidator.serializeRequest(request);
+      RequestView view =
+          RequestValidator.serializeRequest(
+              environment.transport().acceptsEnvelopes()
+                  ? MessageValues.encodeRequest(request, ValueEnvelope::compressValue)
+                  : request);
       RequestValidator.validateRequest(view);
       serializedRequest = UnsafeByteOperations.unsafeWrap(view.getBytes().getArray());
       // The remainder is for request_id, timeout_millis and the framing of the batch.

@@ -5,9 +5,11 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.UnknownFieldSet;
 import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -74,6 +76,9 @@ final class GrpcTransport implements Transport {
           + " See 'Proxies' in docs/deployment.md";
 
   private final AtomicBoolean hasLoggedProxyReset = new AtomicBoolean();
+  private static final Metadata.Key<String> ENVELOPES =
+      Metadata.Key.of(Headers.ENVELOPES, Metadata.ASCII_STRING_MARSHALLER);
+
   private final Scheduler scheduler;
   private final Credentials credentials;
 
@@ -83,6 +88,9 @@ final class GrpcTransport implements Transport {
   private final Map<String, NodeStream> connections = new LinkedHashMap<>();
 
   private long totalQueuedBytes;
+
+  /** The answer of the node of the newest connection. A node before 0.8.0 gives none. */
+  private volatile boolean acceptsEnvelopes;
 
   @SuppressWarnings("NullAway.Init") // Set by start.
   private Listener listener;
@@ -158,6 +166,7 @@ final class GrpcTransport implements Transport {
       connections.put(endpoint, connection);
       var headers = new Metadata();
       headers.put(UPLOAD_PROGRESS, "true");
+      headers.put(ENVELOPES, "true");
       if (transferClusterId == null) {
         headers.put(MAX_RESULT_BYTES, Integer.toString(MAX_MAIN_RESULT_BYTES));
       } else {
@@ -173,6 +182,11 @@ final class GrpcTransport implements Transport {
   @Override
   public Transport createTransferTransport(Supplier<String> clusterIdSupplier) {
     return new GrpcTransport(scheduler, credentials, clusterIdSupplier);
+  }
+
+  @Override
+  public boolean acceptsEnvelopes() {
+    return acceptsEnvelopes;
   }
 
   @Override
@@ -197,6 +211,9 @@ final class GrpcTransport implements Transport {
     private final Queue<SerializedRequest> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long receivedCount;
+
+    /** Only the network thread uses it. */
+    private boolean receivesEnvelopes;
 
     NodeStream(String endpoint) {
       this.endpoint = endpoint;
@@ -235,16 +252,27 @@ final class GrpcTransport implements Transport {
     }
 
     @Override
+    public void onHeaders(Metadata headers) {
+      receivesEnvelopes = headers.containsKey(ENVELOPES);
+      acceptsEnvelopes = receivesEnvelopes;
+    }
+
+    @Override
     public void onMessage(ResponseBatch batch) {
+      List<Response> responses =
+          receivesEnvelopes
+              ? List.copyOf(
+                  Lists.transform(batch.getResponsesList(), MessageValues::decodeResponse))
+              : batch.getResponsesList();
       scheduleIfCurrent(
           () -> {
             if (++receivedCount % RENEWAL_BATCH_COUNT == 0) {
               call.request(RENEWAL_BATCH_COUNT);
             }
-            if (batch.getResponsesCount() == 0) {
+            if (responses.isEmpty()) {
               listener.onProgress(endpoint);
             } else {
-              listener.onResponses(endpoint, batch.getResponsesList());
+              listener.onResponses(endpoint, responses);
             }
           });
     }

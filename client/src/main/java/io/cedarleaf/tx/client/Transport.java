@@ -68,6 +68,11 @@ public interface Transport {
     return null;
   }
 
+  /** Returns whether the nodes are known to accept Request.has_envelopes. Thread-safe. */
+  default boolean acceptsEnvelopes() {
+    return false;
+  }
+
   /** Discards the connection to endpoint, if any, without telling the listener. */
   default void disconnect(String endpoint) {}
 

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import io.cedarleaf.tx.server.bootstrap.MetadataLoader;
+import io.cedarleaf.tx.server.bootstrap.NativeLibraries;
 import io.cedarleaf.tx.server.bootstrap.RollbackDetector;
 import io.cedarleaf.tx.server.config.ConfigurationException;
 import io.cedarleaf.tx.server.config.NodeConfig;
@@ -46,7 +47,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -216,9 +216,7 @@ public final class Node implements Closeable {
       waitForStart(clientServer);
     }
     peerServer.publishMap(metadata.getClusterMap(), metadata.getNodeId());
-    // RocksDB would otherwise leave a copy of its library in /tmp after every crash.
-    NativeLibraryLoader.getInstance()
-        .loadLibrary(config.dataDirectory().toAbsolutePath().toString());
+    NativeLibraries.loadLibraries(config.dataDirectory());
     var maps = new MapStore(directory, loader, metadata);
     maps.addListener(map -> followMap(map, metadata.getNodeId(), peerServer));
     var loopGroup =

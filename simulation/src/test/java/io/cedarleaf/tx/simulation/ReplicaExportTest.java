@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.Response;
@@ -14,6 +15,7 @@ import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.Texts;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.io.IOException;
@@ -108,6 +110,20 @@ class ReplicaExportTest extends ScriptedTest {
         .doesNotHaveDuplicates()
         .anyMatch(line -> line.startsWith("{\"log_index\"") && line.contains(TEXT_JSON));
     listedNodes.getLast().start();
+  }
+
+  @Test
+  void exportsACompressedValueAsText() throws IOException {
+    String text = Texts.createText(/* seed= */ 1, 2_000);
+    ByteString envelope = ValueEnvelope.compressValue(ByteString.copyFromUtf8(text));
+    startCluster(ClusterConfig.create(3, 1));
+    discardCommit(Duration.ofSeconds(35), Steps.put(getKey(0, "note"), envelope, Versions.ANY));
+
+    startListedNodes();
+
+    assertThat(readExport(listedNodes.getFirst()))
+        .filteredOn(line -> line.contains(text))
+        .hasSize(2);
   }
 
   @Test

@@ -11,6 +11,7 @@ public final class CommitView extends MessageView {
   private final BoundaryIndexSet boundaryIndexes = new BoundaryIndexSet();
   private long priority;
   private boolean trace;
+  private long fingerprint;
 
   CommitView(int maxStepCount) {
     steps = new ViewList<>(StepView::new, maxStepCount);
@@ -30,6 +31,15 @@ public final class CommitView extends MessageView {
 
   public boolean getTrace() {
     return trace;
+  }
+
+  /** Returns 0 unless another thread has computed it, and setFingerprint has passed it on. */
+  public long getFingerprint() {
+    return fingerprint;
+  }
+
+  public void setFingerprint(long fingerprint) {
+    this.fingerprint = fingerprint;
   }
 
   public BoundaryIndexSet getBoundaryIndexes() {
@@ -61,5 +71,6 @@ public final class CommitView extends MessageView {
     boundaryIndexes.clear();
     priority = 0;
     trace = false;
+    fingerprint = 0;
   }
 }

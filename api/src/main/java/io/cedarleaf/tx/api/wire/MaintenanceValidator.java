@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
@@ -21,6 +22,7 @@ import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.PageRequest;
 import io.cedarleaf.tx.api.proto.PinRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -178,7 +180,12 @@ public final class MaintenanceValidator {
   private static void validateChange(Change change, long timestamp) {
     checkKnownFields("change", change);
     RequestValidator.validateKey(change.getKey(), "item");
-    checkLimit("value size in bytes", change.getValue().size(), Limits.MAX_VALUE_BYTES);
+    checkLimit(
+        "value size in bytes",
+        change.getOperation() == Operation.PUT
+            ? ValueEnvelope.getPayloadSize(change.getValue())
+            : change.getValue().size(),
+        Limits.MAX_VALUE_BYTES);
     checkLimit("step_index", toUnsignedLong(change.getStepIndex()), Limits.MAX_STEP_COUNT - 1);
     if (change.getExpiresAt() != 0 && change.getExpiresAt() <= timestamp) {
       throw createInvalid(
@@ -208,7 +215,10 @@ public final class MaintenanceValidator {
     }
     long version = keyRecord.getVersion().getTimestamp();
     checkPositive("version", version);
-    checkLimit("value size in bytes", keyRecord.getValue().size(), Limits.MAX_VALUE_BYTES);
+    checkLimit(
+        "value size in bytes",
+        ValueEnvelope.getPayloadSize(keyRecord.getValue()),
+        Limits.MAX_VALUE_BYTES);
     RequestValidator.checkNotNegative("expires_at", keyRecord.getExpiresAt());
     if (keyRecord.hasTrimmedThrough()) {
       RequestValidator.validatePosition("trimmed_through", keyRecord.getTrimmedThrough());

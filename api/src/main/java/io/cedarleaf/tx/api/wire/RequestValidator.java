@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.StepType.Field;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Unicode;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -88,7 +89,8 @@ public final class RequestValidator {
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
       sizeBytes +=
-          getEncodedLength("steps", firstIndex + index, step.getKey()) + step.getValue().size();
+          getEncodedLength("steps", firstIndex + index, step.getKey())
+              + ValueEnvelope.getPayloadSize(step.getValue());
       try {
         checkUnicode("start", step.getStart());
         checkUnicode("end", step.getEnd());
@@ -241,14 +243,20 @@ public final class RequestValidator {
         return 0;
       }
       int keyBytes = validateKey(step.getKey(), type.hasRange() ? "prefix" : "item");
-      checkLimit("value size in bytes", step.getValue().getLength(), Limits.MAX_VALUE_BYTES);
+      ByteRange value = step.getValue();
+      // The limits of the plain size apply where an envelope is verified, and on the home shard.
+      int valueBytes =
+          step.getOperation() == Operation.PUT
+              ? ValueEnvelope.getPayloadSize(value.getArray(), value.getOffset(), value.getLength())
+              : value.getLength();
+      checkLimit("value size in bytes", valueBytes, Limits.MAX_VALUE_BYTES);
       if (type.hasField(Field.SNAPSHOT)) {
         checkPositive("snapshot", step.getSnapshot());
       }
       if (type.hasField(Field.EXPECTED_VERSION)) {
         validateCondition(step.getExpectedVersion());
       }
-      return keyBytes + boundBytes + step.getValue().getLength();
+      return keyBytes + boundBytes + valueBytes;
     } catch (InvalidRequestException exception) {
       throw exception.prependPath("steps", index);
     }

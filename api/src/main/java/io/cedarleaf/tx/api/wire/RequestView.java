@@ -23,9 +23,10 @@ public final class RequestView extends MessageView {
   private static final int MAX_PAGE_MESSAGE_COUNT = Limits.MAX_BACKUP_PAGE_BYTES / 8;
 
   private final ByteRange bytes = new ByteRange();
-  private final int maxElementCount;
+  private final int maxKeyCount;
   private long requestId;
   private int timeoutMillis;
+  private boolean hasEnvelopes;
   private BodyCase bodyCase = BodyCase.BODY_NOT_SET;
   private boolean hasSeveralBodies;
   private @Nullable MessageView body;
@@ -44,12 +45,12 @@ public final class RequestView extends MessageView {
   private @Nullable IOException formatError;
 
   public RequestView() {
-    this(Math.max(Limits.MAX_STEP_COUNT, Limits.MAX_READ_KEY_COUNT));
+    this(Limits.MAX_READ_KEY_COUNT);
   }
 
-  /** Decodes only the first maxElementCount steps or keys of a request. */
-  public RequestView(int maxElementCount) {
-    this.maxElementCount = maxElementCount;
+  /** Decodes only the first maxKeyCount keys of a read. */
+  public RequestView(int maxKeyCount) {
+    this.maxKeyCount = maxKeyCount;
   }
 
   /** Accepts any bytes. If they are malformed, the view has the fields before the error. */
@@ -104,6 +105,10 @@ public final class RequestView extends MessageView {
     return timeoutMillis;
   }
 
+  public boolean hasEnvelopes() {
+    return hasEnvelopes;
+  }
+
   public BodyCase getBodyCase() {
     return bodyCase;
   }
@@ -111,7 +116,7 @@ public final class RequestView extends MessageView {
   /** Is empty unless the body case is COMMIT. */
   public CommitView getCommit() {
     if (commit == null) {
-      commit = new CommitView(maxElementCount);
+      commit = new CommitView(Limits.MAX_STEP_COUNT);
     }
     return commit;
   }
@@ -119,7 +124,7 @@ public final class RequestView extends MessageView {
   /** Is empty unless the body case is STAGE. */
   public StageView getStage() {
     if (stage == null) {
-      stage = new StageView(maxElementCount);
+      stage = new StageView(Limits.MAX_STEP_COUNT);
     }
     return stage;
   }
@@ -127,7 +132,7 @@ public final class RequestView extends MessageView {
   /** Is empty unless the body case is READ. */
   public ReadView getRead() {
     if (read == null) {
-      read = new ReadView(maxElementCount);
+      read = new ReadView(maxKeyCount);
     }
     return read;
   }
@@ -174,6 +179,7 @@ public final class RequestView extends MessageView {
     switch (tag) {
       case Request.REQUEST_ID_FIELD_NUMBER << 3 | VARINT -> requestId = input.readUInt64();
       case Request.TIMEOUT_MILLIS_FIELD_NUMBER << 3 | VARINT -> timeoutMillis = input.readUInt32();
+      case Request.HAS_ENVELOPES_FIELD_NUMBER << 3 | VARINT -> hasEnvelopes = input.readBool();
       default -> {
         BodyCase newBodyCase = BodyCase.forNumber(WireFormat.getTagFieldNumber(tag));
         if (newBodyCase == null || WireFormat.getTagWireType(tag) != DELIMITED) {
@@ -189,6 +195,7 @@ public final class RequestView extends MessageView {
   void clearFields() {
     requestId = 0;
     timeoutMillis = 0;
+    hasEnvelopes = false;
     hasSeveralBodies = false;
     decodedRequest = null;
     formatError = null;

@@ -25,6 +25,11 @@ public final class ViewList<T extends MessageView> {
     return size;
   }
 
+  /** Returns the number of elements that get accepts. */
+  public int getDecodedCount() {
+    return Math.min(size, maxDecodedCount);
+  }
+
   public T get(int index) {
     return views.get(Objects.checkIndex(index, size));
   }

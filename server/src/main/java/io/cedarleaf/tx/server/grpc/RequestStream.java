@@ -120,7 +120,10 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
   }
 
   public HttpResponse serveCall(HttpRequest request) {
-    output.write(HEADERS);
+    output.write(
+        request.headers().contains(Headers.ENVELOPES)
+            ? HEADERS.toBuilder().add(Headers.ENVELOPES, "true").build()
+            : HEADERS);
     var _ = output.whenComplete().whenCompleteAsync((_, _) -> releaseResources(), callThread);
     request.subscribe(this, callThread, SubscriptionOption.WITH_POOLED_OBJECTS);
     return output;

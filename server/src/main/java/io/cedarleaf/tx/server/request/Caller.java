@@ -24,9 +24,17 @@ public final class Caller {
   /** False if this may be a Java client before 0.3.0, which sends a request for each step. */
   private final boolean stagesAtomically;
 
+  /** See {@link Headers#ENVELOPES}. */
+  public final boolean readsEnvelopes;
+
   private volatile boolean knowsCluster;
 
-  private Caller(@Nullable Grant grant, boolean knowsCluster, boolean stagesAtomically) {
+  private Caller(
+      @Nullable Grant grant,
+      boolean knowsCluster,
+      boolean stagesAtomically,
+      boolean readsEnvelopes) {
+    this.readsEnvelopes = readsEnvelopes;
     this.grant = grant;
     this.knowsCluster = knowsCluster;
     this.stagesAtomically = stagesAtomically;
@@ -34,7 +42,8 @@ public final class Caller {
 
   /** Returns a caller inside the node, which has already refused ambiguous requests. */
   public static Caller createInternal(@Nullable Grant grant) {
-    return new Caller(grant, /* knowsCluster= */ true, /* stagesAtomically= */ true);
+    return new Caller(
+        grant, /* knowsCluster= */ true, /* stagesAtomically= */ true, /* readsEnvelopes= */ false);
   }
 
   public static Caller createForGrpcCall(ServiceRequestContext context, boolean unary) {
@@ -43,7 +52,11 @@ public final class Caller {
     boolean knowsCluster = headers.contains(Headers.CLUSTER_ID);
     // The Java clients before 0.3.0 use only streams, with neither header.
     boolean stagesAtomically = unary || knowsCluster || headers.contains(Headers.UPLOAD_PROGRESS);
-    return new Caller(Grant.findGrant(context), knowsCluster, stagesAtomically);
+    return new Caller(
+        Grant.findGrant(context),
+        knowsCluster,
+        stagesAtomically,
+        headers.contains(Headers.ENVELOPES));
   }
 
   /** Returns whether the call has named its cluster, or has been told the node's. */

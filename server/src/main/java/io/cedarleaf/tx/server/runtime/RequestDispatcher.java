@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.runtime;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -18,6 +19,7 @@ import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.request.Caller;
 import io.cedarleaf.tx.server.request.RequestExecutor;
+import io.cedarleaf.tx.server.request.RequestValues;
 import io.cedarleaf.tx.server.request.ResponseSubstitute;
 import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
@@ -32,8 +34,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +51,9 @@ public final class RequestDispatcher implements RequestExecutor {
   private static final int REQUEST_TAG =
       (RequestBatch.REQUESTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-  /** The ID or the first key selects the loop, which decodes the rest. */
+  /** The ID or the first key selects the loop, which decodes the other keys. */
   private static final ThreadLocal<RequestView> ROUTING_VIEW =
-      ThreadLocal.withInitial(() -> new RequestView(/* maxElementCount= */ 1));
+      ThreadLocal.withInitial(() -> new RequestView(/* maxKeyCount= */ 1));
 
   /** Receives responses on the threads that produce them. */
   public interface ResponseReceiver {
@@ -186,9 +188,14 @@ public final class RequestDispatcher implements RequestExecutor {
 
     private final long startNanos = System.nanoTime();
     private final List<ClientResponse> refusals = new ArrayList<>();
+
+    /** One for each request that has been replaced with an escaped copy. */
+    private final List<Dispatch> replacements = new ArrayList<>(0);
+
     private final ByteBuf buffer;
     private final Caller caller;
     private final boolean callerKnewCluster;
+    private final ResponseReceiver callerReceiver;
     private final ResponseReceiver receiver;
 
     /** Read once, so that a request costs no access to shared memory. */
@@ -202,7 +209,9 @@ public final class RequestDispatcher implements RequestExecutor {
       this.buffer = buffer;
       this.caller = caller;
       callerKnewCluster = caller.knowsCluster();
-      this.receiver = receiver;
+      callerReceiver = receiver;
+      // mutation envelope-plain-callers: replace `caller.readsEnvelopes` with `true`
+      this.receiver = caller.readsEnvelopes ? receiver : new PlainResponses(receiver, budget);
     }
 
     void addRequest(RequestView request) {
@@ -222,6 +231,19 @@ public final class RequestDispatcher implements RequestExecutor {
         refuseRequest(request, RefusalCode.OVERLOADED, budget.describeShortage("the request"));
         return;
       }
+      long fingerprint;
+      try {
+        // mutation envelope-plain-requests: replace condition with `false`
+        if (RequestValues.needsEscaping(request)) {
+          addReplacement(RequestValues.escapeValues(request));
+          freeBytes -= chargeBytes;
+          return;
+        }
+        fingerprint = RequestValues.verifyAndDigest(request);
+      } catch (InvalidRequestException exception) {
+        refuseRequest(request, exception.getCode(), exception.toRefusal().getMessage());
+        return;
+      }
       freeBytes -= chargeBytes;
       unusedBytes -= length;
       int loopIndex =
@@ -235,7 +257,15 @@ public final class RequestDispatcher implements RequestExecutor {
         batch = new LoopBatch(this, routing.queues().get(loopIndex), isProbe);
         batches[batchIndex] = batch;
       }
-      batch.addRequest(request.getBytes().getOffset(), length, chargeBytes);
+      batch.addRequest(request.getBytes().getOffset(), length, fingerprint, chargeBytes);
+    }
+
+    private void addReplacement(RequestView request) {
+      var replacement =
+          new Dispatch(
+              Unpooled.wrappedBuffer(request.getBytes().getArray()), caller, callerReceiver);
+      replacement.addRequest(request);
+      replacements.add(replacement);
     }
 
     /** Nothing is run or answered before this, so a malformed batch has no responses. */
@@ -245,6 +275,8 @@ public final class RequestDispatcher implements RequestExecutor {
         receiver.acceptResponse(refusals.get(index), Runnable::run);
       }
       refusals.clear();
+      replacements.forEach(Dispatch::enqueueBatches);
+      replacements.clear();
       for (LoopBatch batch : batches) {
         if (batch != null) {
           batch.largeChargeBytes += unusedBytes;
@@ -265,8 +297,8 @@ public final class RequestDispatcher implements RequestExecutor {
     private final LoopQueue queue;
     private final boolean bypassesInbox;
 
-    /** The offset in the buffer's array and the length of each request. */
-    private final IntArrayList ranges = new IntArrayList();
+    /** For each request: its offset in the buffer's array above its length, and its fingerprint. */
+    private final LongArrayList requests = new LongArrayList();
 
     /** Released in proportion whenever half of chargedCount requests have been answered. */
     private long smallChargeBytes;
@@ -289,9 +321,9 @@ public final class RequestDispatcher implements RequestExecutor {
       this.queue = queue;
     }
 
-    void addRequest(int offset, int length, long chargeBytes) {
-      ranges.addInt(offset);
-      ranges.addInt(length);
+    void addRequest(int offset, int length, long fingerprint, long chargeBytes) {
+      requests.addLong(((long) offset << Integer.SIZE) | length);
+      requests.addLong(fingerprint);
       chargedCount++;
       remainingCount++;
       if (chargeBytes <= MAX_SMALL_CHARGE_BYTES) {
@@ -325,12 +357,12 @@ public final class RequestDispatcher implements RequestExecutor {
         queuedNanos = System.nanoTime() - enqueueNanos;
       }
       int index = 2 * submittedCount++;
+      long range = requests.getLong(index);
       RequestView request =
-          queue
-              .view()
-              .wrap(dispatch.buffer.array(), ranges.getInt(index), ranges.getInt(index + 1));
+          queue.view().wrap(dispatch.buffer.array(), (int) (range >>> Integer.SIZE), (int) range);
       sampleKeys(request);
       if (request.getBodyCase() == Request.BodyCase.COMMIT) {
+        request.getCommit().setFingerprint(requests.getLong(index + 1));
         queue.thread().recordStage(CommitStage.PORT, enqueueNanos - dispatch.startNanos);
         queue.thread().recordStage(CommitStage.QUEUE, queuedNanos);
       }
@@ -344,7 +376,7 @@ public final class RequestDispatcher implements RequestExecutor {
         acceptResponse(
             ClientResponse.createRefusal(request, RefusalCode.INVALID_ARGUMENT, ambiguity));
       }
-      if (2 * submittedCount < ranges.size()) {
+      if (2 * submittedCount < requests.size()) {
         return true;
       }
       releaseRequests();

@@ -1,8 +1,10 @@
 package io.cedarleaf.tx.server.warmup;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -22,6 +24,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -41,6 +44,8 @@ final class WarmUpLoad {
   private static final int COUNTER_COUNT = 512;
   private static final int TIMEOUT_MILLIS = 2_000;
   private static final ByteString BYTES = ByteString.copyFrom(createRandomBytes(3_000));
+  private static final ByteString TEXT =
+      ByteString.copyFromUtf8(HexFormat.of().formatHex(createRandomBytes(1_500)));
 
   private final WarmUpCluster cluster;
   private final SplittableRandom random = new SplittableRandom();
@@ -114,7 +119,7 @@ final class WarmUpLoad {
     Step put =
         Steps.put(
             note,
-            BYTES.substring(0, sizeBytes),
+            (random.nextInt(4) == 0 ? TEXT : BYTES).substring(0, sizeBytes),
             version == 0 ? Versions.ABSENT : Versions.ofTimestamp(version));
     List<Step> otherSteps =
         List.of(Steps.add(counter, 1), Steps.append(log, BYTES.substring(0, 40)));
@@ -166,7 +171,10 @@ final class WarmUpLoad {
 
   private void addRequest(Request.Builder request, Consumer<Response> callback) {
     callbacksById.put(++requestCount, callback);
-    batch.addRequests(request.setRequestId(requestCount).setTimeoutMillis(TIMEOUT_MILLIS));
+    batch.addRequests(
+        MessageValues.encodeRequest(
+            request.setRequestId(requestCount).setTimeoutMillis(TIMEOUT_MILLIS).build(),
+            ValueEnvelope::compressValue));
   }
 
   /** Uses the methods that the client port uses. */

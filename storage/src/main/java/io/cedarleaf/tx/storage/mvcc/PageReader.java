@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -70,7 +71,7 @@ final class PageReader {
   private void addRecord(RecordReader reader, RecordKey recordKey, byte[] row) {
     try {
       KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);
-      remainingBytes -= record.getValue().size();
+      remainingBytes -= ValueEnvelope.getPlainSize(record.getValue());
       page.addRecords(record);
     } catch (LostValueException lost) {
       page.addLostKeys(recordKey.decodeKey());

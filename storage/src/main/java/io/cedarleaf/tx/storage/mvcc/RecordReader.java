@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
@@ -155,7 +156,7 @@ final class RecordReader {
     if (value == null) {
       return readRecords(request, /* reservedBytes= */ 0);
     }
-    addResultBytes(value.length);
+    addResultBytes(ValueEnvelope.getPlainSize(value, 0, value.length));
     KeyRecord.Builder record = describeRow(request.getKeys(0), recordKey, row);
     record.setValue(UnsafeByteOperations.unsafeWrap(value));
     var result = ReadResult.newBuilder().setSnapshot(request.getSnapshot()).addRecords(record);
@@ -271,7 +272,9 @@ final class RecordReader {
     if (record.getKind() == RecordKind.VALUE) {
       record.setValue(UnsafeByteOperations.unsafeWrap(getCursor().getValue()));
       record.setExpiresAt(recordKey.getExpiresAt(row));
-      addResultBytes(record.getValue().size());
+      // mutation envelope-result-limit: replace `ValueEnvelope.getPlainSize(record.getValue())`
+      // with `record.getValue().size()`
+      addResultBytes(ValueEnvelope.getPlainSize(record.getValue()));
     } else if (record.getKind() == RecordKind.COUNTER) {
       record.setCounter(readCounter(recordKey, row).total());
     }

@@ -96,7 +96,7 @@ public final class Coordinator {
     for (StepReader step = readSteps(commit); step.next(); request.stepCount++) {
       request.clientTimestamp = Math.max(request.clientTimestamp, step.getConditionTimestamp());
     }
-    request.fingerprint = context.digester.computeFingerprint(readSteps(commit));
+    request.fingerprint = commit.fingerprint;
     records.loadRecord(commit.idHigh, commit.idLow, request);
   }
 
@@ -277,7 +277,9 @@ public final class Coordinator {
             RefusalCode.STEP_MISSING, Messages.createStepMissing(index).getRefusal().getMessage());
       } else {
         shard = getShard(step);
-        sizeBytes += step.getKey().getLength() - EncodedKey.OVERHEAD_BYTES + step.getValueLength();
+        // mutation envelope-transaction-limit: replace `getPlainValueLength` with `getValueLength`
+        sizeBytes +=
+            step.getKey().getLength() - EncodedKey.OVERHEAD_BYTES + step.getPlainValueLength();
       }
       groups.setStep(index, step.getOffset(), shard);
     }
@@ -303,7 +305,7 @@ public final class Coordinator {
         found = step.getStepIndex() == staged.getStepIndex();
       }
       // mutation transaction-stage-digest: replace condition with `!found`
-      if (!found || !context.digester.computeDigest(step).equals(staged.getDigest())) {
+      if (!found || !context.digester.computeDigest(step.decodeStep()).equals(staged.getDigest())) {
         throw new InvalidRequestException(
             RefusalCode.STEP_MISSING,
             "steps[%d] must be the step that was staged at that index, inline or as its digest"

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -145,7 +146,8 @@ public final class Inspection {
       Step content = contentByIndex.get(step.getStepIndex());
       outcome.addStagedSteps(content == null ? step : step.toBuilder().setStep(content).build());
     }
-    if (outcome.build().getSerializedSize() > MAX_OUTCOME_BYTES) {
+    Outcome whole = outcome.build();
+    if (whole.getSerializedSize() + MessageValues.measureExpansion(whole) > MAX_OUTCOME_BYTES) {
       outcome.getStagedStepsBuilderList().stream()
           .filter(StagedStep.Builder::hasStep)
           .forEach(StagedStep.Builder::clearKey);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
@@ -132,7 +133,8 @@ public final class Stager {
                   .formatted(step.getStepIndex(), staging.getLastIndex() + 1));
         }
         newSteps.add(step);
-        staging.additionBytes += Steps.getSizeBytes(step.getStep());
+        staging.additionBytes +=
+            Steps.getSizeBytes(step.getStep()) + MessageValues.measureExpansion(step.getStep());
       } else if (!listed.getDigest().equals(step.getDigest())) {
         throw new InvalidRequestException(
             RefusalCode.ID_REUSED,

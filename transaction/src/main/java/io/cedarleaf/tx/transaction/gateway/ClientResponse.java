@@ -3,7 +3,9 @@ package io.cedarleaf.tx.transaction.gateway;
 import static io.cedarleaf.tx.transaction.runtime.WireWriter.computeDelimitedSize;
 import static io.cedarleaf.tx.transaction.runtime.WireWriter.computeVarintSize;
 
+import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -88,6 +90,16 @@ public final class ClientResponse {
       return size + computeDelimitedSize(Response.READ_RESULT_FIELD_NUMBER, readResultLength);
     }
     return size + message.getSerializedSize();
+  }
+
+  /** Returns the sum of {@link ValueEnvelope#measurePlainSize} over the body's envelopes. */
+  public long measureEnvelopes() {
+    if (commitTimestamp != 0) {
+      return 0;
+    }
+    return readResult == null
+        ? MessageValues.sumEnvelopes(message, ValueEnvelope::measureEnvelope)
+        : ResultEnvelopes.sumPlainSizes(readResult, readResultOffset, readResultLength);
   }
 
   /** Writes {@link #getSerializedSize} bytes. */

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.FeedPosition.SnapshotCursor;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
@@ -167,7 +168,7 @@ final class FeedRead {
               .setPosition(formatPosition(position.withNext(FeedPosition.createBoundAfter(merged))))
               .build();
       page.addTransactions(transaction);
-      sizeBytes += transaction.getSerializedSize();
+      sizeBytes += transaction.getSerializedSize() + MessageValues.measureExpansion(transaction);
     }
     page.setCaughtUp(
         end.equals(resolvedEnd) || EntryPositions.ORDER.compare(resolvedEnd, position.next()) <= 0);

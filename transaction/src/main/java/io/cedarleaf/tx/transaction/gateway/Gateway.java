@@ -59,6 +59,12 @@ public final class Gateway {
   public void submit(RequestView request, ResponseSink sink) {
     try {
       RequestValidator.validateRequest(request);
+      if (request.getBodyCase() == Request.BodyCase.COMMIT
+          && request.getCommit().getFingerprint() == 0) {
+        request
+            .getCommit()
+            .setFingerprint(context.digester.computeFingerprint(request.getCommit()));
+      }
       if (request.getBodyCase() == Request.BodyCase.MAINTENANCE) {
         MaintenanceRouter.checkShard(request.decodeRequest().getMaintenance(), context.shardMap);
       }

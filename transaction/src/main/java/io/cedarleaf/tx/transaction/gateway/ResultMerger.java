@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.gateway;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.ReadResult;
@@ -32,7 +33,7 @@ final class ResultMerger {
 
   private int recordCount;
 
-  /** The serialized size of the records as they arrived. */
+  /** The serialized size of the records as they arrived, plus the plain size of their envelopes. */
   private long recordBytes;
 
   // Once recordBytes exceeds the limit: the records with an unpooled buffer of their own, those of
@@ -58,6 +59,8 @@ final class ResultMerger {
   void addResult(TransactionMessage reply, int firstIndex) {
     UnsafeBuffer input = pool.acquireBuffer(reply.getBodyLength());
     input.putBytes(0, reply.getBuffer(), reply.getBodyOffset(), reply.getBodyLength());
+    // mutation envelope-merged-limit: delete statement
+    recordBytes += ResultEnvelopes.sumPlainSizes(input, 0, reply.getBodyLength());
     inputOffset = 0;
     long unusedSnapshot = readFieldHeader(input);
     for (int index = firstIndex; index >= 0; index = nextIndexes[index]) {
@@ -95,7 +98,8 @@ final class ResultMerger {
     for (int index = 0; index < recordBuffers.length; index++) {
       if (recordBuffers[index] != null && !copiedIndexes.get(index)) {
         KeyRecord record = parseRecord(index);
-        contentBytes += Steps.getSizeBytes(record.getKey()) + record.getValue().size();
+        contentBytes +=
+            Steps.getSizeBytes(record.getKey()) + ValueEnvelope.getPlainSize(record.getValue());
         contentBytes +=
             record.getEntriesList().stream().mapToLong(ResultMerger::getSizeBytes).sum();
         // A shard's buffer would keep the entries that are dropped.

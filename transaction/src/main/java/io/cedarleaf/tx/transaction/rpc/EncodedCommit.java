@@ -27,16 +27,25 @@ public final class EncodedCommit {
   /** The client has asked for the trace. */
   public final boolean isTraced;
 
+  public final long fingerprint;
+
   private final BufferPool pool;
   private final UnsafeBuffer steps;
   private int referenceCount = 1;
 
   private EncodedCommit(
-      long idHigh, long idLow, long priority, boolean isTraced, BufferPool pool, int stepsLength) {
+      long idHigh,
+      long idLow,
+      long priority,
+      long fingerprint,
+      boolean isTraced,
+      BufferPool pool,
+      int stepsLength) {
     this.isTraced = isTraced;
     this.idHigh = idHigh;
     this.idLow = idLow;
     this.priority = priority;
+    this.fingerprint = fingerprint;
     this.pool = pool;
     this.steps = pool.acquireBuffer(stepsLength);
   }
@@ -50,7 +59,13 @@ public final class EncodedCommit {
     IdView id = view.getId();
     var commit =
         new EncodedCommit(
-            id.getHigh(), id.getLow(), view.getPriority(), view.getTrace(), pool, length);
+            id.getHigh(),
+            id.getLow(),
+            view.getPriority(),
+            view.getFingerprint(),
+            view.getTrace(),
+            pool,
+            length);
     var writer = new StepWriter();
     int offset = 0;
     for (int index = 0; index < steps.size(); index++) {
@@ -64,7 +79,13 @@ public final class EncodedCommit {
   static EncodedCommit decodeCall(CommitCallDecoder call, int stepsLength, BufferPool pool) {
     var commit =
         new EncodedCommit(
-            call.idHigh(), call.idLow(), call.priority(), call.isTraced() != 0, pool, stepsLength);
+            call.idHigh(),
+            call.idLow(),
+            call.priority(),
+            call.fingerprint(),
+            call.isTraced() != 0,
+            pool,
+            stepsLength);
     commit.steps.putBytes(0, call.buffer(), call.limit(), stepsLength);
     return commit;
   }

@@ -124,6 +124,7 @@ public final class Messenger {
         .idLow(commit.idLow)
         .priority(commit.priority)
         .isTraced((short) (commit.isTraced ? 1 : 0))
+        .fingerprint(commit.fingerprint)
         .timeoutMillis(timeoutMillis);
   }
 

@@ -2,103 +2,120 @@ package io.cedarleaf.tx.transaction.runtime;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
-import io.cedarleaf.tx.raft.memory.ScratchBuffer;
+import io.cedarleaf.tx.api.wire.ByteRange;
+import io.cedarleaf.tx.api.wire.CommitView;
+import io.cedarleaf.tx.api.wire.StepView;
+import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.storage.kv.Checksums;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import org.agrona.DirectBuffer;
 
-/** Computes step digests and commit fingerprints. Both are stored, so the encoding is fixed. */
+/**
+ * Computes step digests and commit fingerprints. Both are stored, so the encoding is fixed. They
+ * cover the plain values, so that a resend is the same request with or without compression.
+ */
 public final class StepDigester {
   private static final int SHA256_BYTES = 32;
-  private static final int MAX_RETAINED_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 5 * Integer.BYTES + 4 * Long.BYTES;
 
   private final MessageDigest stepHash = Checksums.createSha256();
   private final MessageDigest listHash = Checksums.createSha256();
-  private final ByteBuffer prefix = ByteBuffer.allocate(HEADER_BYTES + Limits.MAX_KEY_BYTES);
-  private final ScratchBuffer encodedStep = new ScratchBuffer(MAX_RETAINED_BYTES);
+  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private final byte[] hash = new byte[SHA256_BYTES];
+  private final byte[] scratch = new byte[64 << 10];
 
+  /** A malformed envelope counts as a plain value, so a damaged step has another digest. */
   public ByteString computeDigest(Step step) {
-
-    int length = new StepWriter().writeStep(step, 0, encodedStep, 0);
-    StepReader reader = new StepReader().wrap(encodedStep, 0, length);
-    reader.next();
-    ByteString digest = computeDigest(reader);
-    encodedStep.trimCapacity();
-    return digest;
-  }
-
-  /** Returns the digest of the current step, which must be in a byte array. */
-  public ByteString computeDigest(StepReader step) {
-    hashStep(step);
+    if (step.getOperation() == Operation.STAGED) {
+      return step.getDigest();
+    }
+    // A view needs a serialized copy, so the value bypasses it.
+    StepView fields = StepView.copyOf(step.toBuilder().clearValue().build());
+    ByteString value = step.getValue();
+    byte[] array =
+        value.size() <= scratch.length && !ValueEnvelope.isEnvelope(value)
+            ? scratch
+            : new byte[value.size()];
+    value.copyTo(array, 0);
+    try {
+      hashStoredStep(fields, array, 0, value.size());
+    } catch (InvalidRequestException _) {
+      hashPlainStep(fields, array, 0, value.size());
+    }
     return ByteString.copyFrom(hash, 0, Limits.DIGEST_BYTES);
   }
 
-  /** Returns a digest of the digests of steps, never 0. They must be in a byte array. */
-  public long computeFingerprint(StepReader steps) {
-    while (steps.next()) {
-      hashStep(steps);
+  /**
+   * Returns a digest of the digests of the steps, never 0. commit need not be valid. Throws {@link
+   * InvalidRequestException} if it has a malformed envelope.
+   */
+  public long computeFingerprint(CommitView commit) {
+    listHash.reset();
+    ViewList<StepView> steps = commit.getSteps();
+    for (int index = 0; index < steps.getDecodedCount(); index++) {
+      StepView step = steps.get(index);
       // mutation transaction-fingerprint-forms: insert `listHash.update((byte)
-      // steps.getOperation().getNumber());`
-      listHash.update(hash, 0, Limits.DIGEST_BYTES);
+      // step.getOperationValue());`
+      if (step.getOperation() == Operation.STAGED) {
+        updateHash(listHash, step.getDigest());
+      } else {
+        ByteRange value = step.getValue();
+        hashStoredStep(step, value.getArray(), value.getOffset(), value.getLength());
+        listHash.update(hash, 0, Limits.DIGEST_BYTES);
+      }
     }
     finishHash(listHash);
     return Longs.fromByteArray(hash) | 1;
   }
 
-  /** Writes the step's digest to the start of hash. */
-  private void hashStep(StepReader step) {
-    DirectBuffer buffer = step.getBuffer();
-    Operation operation = step.getOperation();
-    if (operation == Operation.STAGED) {
-      buffer.getBytes(step.getValueOffset(), hash, 0, Limits.DIGEST_BYTES);
-      return;
+  private void hashStoredStep(StepView step, byte[] value, int offset, int length) {
+    // mutation envelope-fingerprint: replace condition with `false`
+    if (step.getOperation() == Operation.PUT && ValueEnvelope.isEnvelope(value, offset, length)) {
+      int plainSize = ValueEnvelope.validateHeader(value, offset, length);
+      byte[] plain = plainSize <= scratch.length ? scratch : new byte[plainSize];
+      ValueEnvelope.decodeEnvelope(value, offset, length, plain);
+      hashPlainStep(step, plain, 0, plainSize);
+    } else {
+      hashPlainStep(step, value, offset, length);
     }
-    prefix.position(HEADER_BYTES);
-    int partitionOffset = step.getKey().getOffset() + Integer.BYTES;
-    int partitionLength = appendKeyString(buffer, partitionOffset);
-    int itemLength = appendKeyString(buffer, partitionOffset + partitionLength + 1);
-    Version.KindCase condition = step.getConditionKind();
+  }
+
+  /** Writes the step's digest to the start of hash. */
+  private void hashPlainStep(StepView step, byte[] value, int offset, int length) {
+    Version.KindCase condition = step.getExpectedVersion().getKindCase();
     long timestamp = step.getConditionTimestamp();
-    prefix
+    header
         .rewind()
-        .putInt(operation.getNumber())
-        .putInt(partitionLength)
-        .putInt(itemLength)
-        .putInt(step.getValueLength())
+        .putInt(step.getOperationValue())
+        .putInt(step.getKey().getPartition().getLength())
+        .putInt(step.getKey().getItem().getLength())
+        .putInt(length)
         .putInt(condition.getNumber())
         .putLong(condition == Version.KindCase.TIMESTAMP ? timestamp : 0)
         .putLong(condition == Version.KindCase.ABSENT_SINCE ? timestamp : 0)
         .putLong(step.getDelta())
-        .putLong(operation == Operation.CHECK_RANGE ? timestamp : 0);
-    stepHash.update(prefix.array(), 0, HEADER_BYTES + partitionLength + itemLength);
-    stepHash.update(
-        buffer.byteArray(), buffer.wrapAdjustment() + step.getValueOffset(), step.getValueLength());
+        .putLong(step.getOperation() == Operation.CHECK_RANGE ? timestamp : 0);
+    stepHash.update(header.array());
+    updateHash(stepHash, step.getKey().getPartition());
+    updateHash(stepHash, step.getKey().getItem());
+    stepHash.update(value, offset, length);
     // The header has the length of the value, so the parameters need none.
-    stepHash.update(
-        buffer.byteArray(),
-        buffer.wrapAdjustment() + step.getParametersOffset(),
-        step.getParametersLength());
+    Step parameters = step.decodeParameters();
+    if (parameters.getSerializedSize() > 0) {
+      stepHash.update(parameters.toByteArray());
+    }
     finishHash(stepHash);
   }
 
-  /** Appends the UTF-8 form of a string of an {@link EncodedKey}, and returns its length. */
-  private int appendKeyString(DirectBuffer buffer, int offset) {
-    int length = 0;
-    for (byte encoded = buffer.getByte(offset);
-        encoded != 0;
-        encoded = buffer.getByte(offset + length)) {
-      prefix.put((byte) (encoded - 1));
-      length++;
-    }
-    return length;
+  private static void updateHash(MessageDigest digest, ByteRange bytes) {
+    digest.update(bytes.getArray(), bytes.getOffset(), bytes.getLength());
   }
 
   private void finishHash(MessageDigest digest) {

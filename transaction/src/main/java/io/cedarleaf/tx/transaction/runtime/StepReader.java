@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.runtime;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
@@ -114,17 +115,21 @@ public final class StepReader {
     return valueLength;
   }
 
+  /** The step must be in a byte array. */
+  public int getPlainValueLength() {
+    return getOperation() == Operation.PUT
+        ? ValueEnvelope.getPlainSize(
+            getBuffer().byteArray(), getBuffer().wrapAdjustment() + getValueOffset(), valueLength)
+        : valueLength;
+  }
+
   /** The result is valid until this cursor moves. */
   public ValueSlice getValue() {
     return value.wrap(getBuffer(), getValueOffset(), valueLength, ValueSlice.NO_LOG_POSITION);
   }
 
-  int getParametersOffset() {
+  private int getParametersOffset() {
     return getValueOffset() - StepRecordDecoder.valueHeaderLength() - parametersLength;
-  }
-
-  int getParametersLength() {
-    return parametersLength;
   }
 
   /** Returns a step with only the fields after digest. Allocates nothing if it has none. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -11,8 +12,8 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.wire.RequestView;
-import io.cedarleaf.tx.raft.memory.BufferPool;
-import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.Texts;
 import org.junit.jupiter.api.Test;
 
 /** Digests and fingerprints are stored, so the expected values must never change. */
@@ -30,6 +31,21 @@ final class StepDigesterTest {
   }
 
   @Test
+  @DetectsMutation(name = "envelope-fingerprint", rule = "A digest covers the plain value.")
+  void ignoresCompression() {
+    Step plain =
+        Steps.put(
+            KEY, ByteString.copyFromUtf8(Texts.createText(/* seed= */ 1, 2_000)), Versions.ANY);
+    ByteString envelope = ValueEnvelope.compressValue(plain.getValue());
+    ByteString damaged = envelope.substring(0, envelope.size() - 1);
+
+    assertThat(envelope).isNotEqualTo(plain.getValue());
+    assertThat(digester.computeDigest(plain))
+        .isEqualTo(digester.computeDigest(plain.toBuilder().setValue(envelope).build()))
+        .isNotEqualTo(digester.computeDigest(plain.toBuilder().setValue(damaged).build()));
+  }
+
+  @Test
   void computesStoredFingerprintOfEveryKindOfStep() {
     CommitRequest request =
         CommitRequest.newBuilder()
@@ -43,11 +59,7 @@ final class StepDigesterTest {
                 Step.newBuilder().setOperation(Operation.CHECK_RANGE).setKey(KEY).setSnapshot(9))
             .build();
     var view = new RequestView().wrap(Request.newBuilder().setCommit(request).build());
-    var steps =
-        EncodedCommit.encode(view.getCommit(), new BufferPool(/* poisonsMemory= */ true))
-            .getSteps();
 
-    assertThat(digester.computeFingerprint(new StepReader().wrap(steps, 0, steps.capacity())))
-        .isEqualTo(-2991958961331641259L);
+    assertThat(digester.computeFingerprint(view.getCommit())).isEqualTo(-2991958961331641259L);
   }
 }

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop.snapshot;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.storage.mvcc.ExportedRow;
@@ -35,7 +36,7 @@ final class ExportLines {
               json.writeNumberProperty("log_index", entry.getIndex());
               json.writeStringProperty("transaction_id", TransactionIds.formatId(write.id()));
               writeChange(json, write.type(), write.key(), write.commitTimestamp());
-              writeContent(json, write.value(), write.amount());
+              writeContent(json, decodeValue(write.type(), write.value()), write.amount());
               writeRange(json, write.range());
               if (write.ttlInterval() != 0) {
                 writeTimestamp(
@@ -57,7 +58,7 @@ final class ExportLines {
           output,
           json -> {
             writeChange(json, row.type(), row.key(), row.timestamp());
-            writeContent(json, row.value(), row.amount());
+            writeContent(json, decodeValue(row.type(), row.value()), row.amount());
             writeTimestamp(json, "expires_at", row.expiresAt());
           });
     }
@@ -70,6 +71,10 @@ final class ExportLines {
           });
     }
     return output.toByteArray();
+  }
+
+  private static @Nullable ByteString decodeValue(String type, @Nullable ByteString stored) {
+    return stored != null && type.equals("value") ? ValueEnvelope.decodeValue(stored) : stored;
   }
 
   private static void writeLine(

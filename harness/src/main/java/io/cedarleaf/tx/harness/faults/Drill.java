@@ -28,14 +28,21 @@ final class Drill implements AutoCloseable {
 
   private static final int ZONE_COUNT = 3;
   private static final Duration REBUILD_DELAY = Duration.ofSeconds(5);
+
+  /** Exceeds the backoff of a slow node. The loop of the viral counter may lead little for good. */
+  private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(1);
+
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
 
   /** Lets process $0 run for a quarter of the time. */
   private static final String STARVATION_SCRIPT =
       "while kill -STOP $0; do sleep 0.06; kill -CONT $0; sleep 0.02; done";
 
-  /** The node of an event, and the times of its start and, if it has one, of its fault's end. */
-  record Steps(int nodeId, List<Instant> times) {}
+  /**
+   * @param times of the event's start and, if it has one, of its fault's end
+   * @param readyTime the longest time that a process of the event took to become ready, or zero
+   */
+  record Steps(int nodeId, List<Instant> times, Duration readyTime) {}
 
   private final TemporaryCluster temporary;
   private final LocalCluster cluster;
@@ -88,7 +95,9 @@ final class Drill implements AutoCloseable {
     int nodeId = requireNonNull(group.leaderId());
     Instant startTime = Instant.now();
     switch (event) {
+      case NONE -> Thread.sleep(duration);
       case KILL -> {
+        proxies.stopListening(nodeId);
         cluster.getNode(nodeId).kill();
         Thread.sleep(duration);
       }
@@ -117,7 +126,10 @@ final class Drill implements AutoCloseable {
                   .toList(),
               duration);
       case RESTART -> restartNode(nodeId);
+      case POWER_CUT ->
+          cutPower(listMembers(status).stream().map(NodeSummary::nodeId).toList(), duration);
       case WIPE -> {
+        proxies.stopListening(nodeId);
         cluster.getNode(nodeId).killAndWipe();
         Thread.sleep(duration);
       }
@@ -129,9 +141,36 @@ final class Drill implements AutoCloseable {
         event == DrillEvent.GROW || event.removesNode()
             ? List.of(startTime)
             : List.of(startTime, Instant.now());
+    proxies.resumeListening();
     cluster.start(STEP_TIMEOUT); // Starts the nodes that the event has left down.
-    waitUntilHealthy();
-    return new Steps(event == DrillEvent.GROW ? status.nodes().size() : nodeId, times);
+    return new Steps(
+        event == DrillEvent.GROW ? status.nodes().size() : nodeId,
+        times,
+        measureReadyTime(waitUntilHealthy(), startTime));
+  }
+
+  private Duration measureReadyTime(ClusterStatus status, Instant eventStartTime) {
+    return Duration.ofMillis(
+        listMembers(status).stream()
+            .map(node -> cluster.createAdminClient().fetchNodeStatus(node.address()))
+            .filter(node -> node.getStartTimeMillis() >= eventStartTime.toEpochMilli())
+            .mapToLong(node -> node.getReadyTimeMillis() - node.getStartTimeMillis())
+            .max()
+            .orElse(0));
+  }
+
+  /** Waits until each node leads half as many groups as the average, or for RETURN_TIMEOUT. */
+  void waitForReturnOfLeaders() throws InterruptedException {
+    Instant deadline = Instant.now().plus(RETURN_TIMEOUT);
+    while (Instant.now().isBefore(deadline) && !hasEvenLeaders(cluster.fetchStatus())) {
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  private static boolean hasEvenLeaders(ClusterStatus status) {
+    var counts =
+        listMembers(status).stream().mapToInt(NodeSummary::leaderCount).summaryStatistics();
+    return 2 * counts.getMin() >= counts.getAverage();
   }
 
   @Override
@@ -195,6 +234,7 @@ final class Drill implements AutoCloseable {
   private void restartNode(int nodeId) throws IOException, InterruptedException {
     cluster.waitUntil(status -> status.findUnsafeStopReason(nodeId).isEmpty(), STEP_TIMEOUT);
     createMaintenance(nodeId).drainNode(false, STEP_TIMEOUT);
+    proxies.stopListening(nodeId);
     cluster.getNode(nodeId).requestStop();
     cluster.getNode(nodeId).waitForStop();
   }

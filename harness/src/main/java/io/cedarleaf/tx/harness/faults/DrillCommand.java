@@ -37,7 +37,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description =
         "Start a temporary cluster, and apply each event under load. Exits with 1 if a save fails,"
-            + " a shard pauses for over 1 s, the p99 needs over 5 s to recover, or a history is wrong.")
+            + " a shard pauses for over 1 s, the p99 needs over 5 s to recover, a restart takes over 10 s,"
+            + " or a history is wrong.")
 public final class DrillCommand implements Callable<Integer> {
   /** Outlasts the compilation of the nodes' code, and the first truncation of their logs. */
   private static final Duration FIRST_WARM_UP = Duration.ofSeconds(35);
@@ -50,6 +51,10 @@ public final class DrillCommand implements Callable<Integer> {
 
   /** A local cluster has no warm-up by default, but a production node has this one. */
   private static final String WARM_UP_OPTION = "--warm-up=15s";
+
+  /** As on a production node, the heap is fixed and touched at the start. */
+  private static final List<String> DEFAULT_JVM_OPTIONS =
+      List.of("-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:ActiveProcessorCount=2");
 
   private record Report(int rate, List<DrillResult> events, boolean passed) {}
 
@@ -100,7 +105,7 @@ public final class DrillCommand implements Callable<Integer> {
       names = "--jvm-option",
       paramLabel = "OPTION",
       description = "For the JVM of every node. Repeatable.")
-  private List<String> jvmOptions = LoadScenarios.OVERLOAD_JVM_OPTIONS;
+  private List<String> jvmOptions = DEFAULT_JVM_OPTIONS;
 
   @Mixin private TemporaryClusterOptions clusterOptions;
   @Mixin private OutputOptions output;
@@ -120,7 +125,7 @@ public final class DrillCommand implements Callable<Integer> {
       int saveRate = warmUpAndChooseRate(temporary);
       List<DrillResult> results = new ArrayList<>();
       for (DrillEvent event : events) {
-        for (DrillEvent.Target target : targets) {
+        for (DrillEvent.Target target : event.ignoresTarget() ? targets.subList(0, 1) : targets) {
           results.add(runEvent(temporary, drill, event, target, saveRate));
           printProgress(DrillResult.HEADER + "\n" + results.getLast().formatRow());
         }
@@ -189,6 +194,7 @@ public final class DrillCommand implements Callable<Integer> {
     Drill.Steps steps = drill.runEvent(event, target, duration);
     Instant recoveryTime = Instant.now();
     printProgress(">>> The cluster has recovered");
+    drill.waitForReturnOfLeaders();
     Thread.sleep(DrillResult.MAX_RECOVERY.plus(WARM_UP));
     Instant endTime = Instant.now();
     Files.createFile(stopFile);
@@ -198,7 +204,15 @@ public final class DrillCommand implements Callable<Integer> {
         HistoryChecker.checkHistories(List.of(history), FaultsCommand.CLOCK_TOLERANCE);
     DrillResult result =
         DrillResult.create(
-            event, target, steps, recoveryTime, endTime, load, history, check.isValidAndComplete());
+            event,
+            target,
+            steps,
+            recoveryTime,
+            endTime,
+            saveRate,
+            load,
+            history,
+            check.isValidAndComplete());
     if (result.verified()) {
       Files.delete(historyFile);
     } else {

@@ -4,6 +4,7 @@ import java.util.Locale;
 
 /** The events of a drill. docs/fault-testing.md describes them. */
 enum DrillEvent {
+  NONE,
   KILL,
   POWER_LOSS,
   PAUSE,
@@ -14,6 +15,7 @@ enum DrillEvent {
   LOST_ZONE,
   RESTART,
   WIPE,
+  POWER_CUT,
   GROW,
   DECOMMISSION,
   REBUILD;
@@ -32,6 +34,11 @@ enum DrillEvent {
   /** Returns whether the cluster has one node less afterward. */
   boolean removesNode() {
     return this == DECOMMISSION || this == REBUILD;
+  }
+
+  /** Returns whether the event is the same for each target. */
+  boolean ignoresTarget() {
+    return this == NONE || this == POWER_CUT || this == GROW;
   }
 
   @Override

@@ -28,6 +28,8 @@ record DrillResult(
     long failedReads,
     long longestPauseMs,
     Latency latency,
+    long rateRecoverySeconds,
+    double readySeconds,
     Map<String, Long> errors,
     WorkloadReport load,
     boolean verified,
@@ -35,9 +37,13 @@ record DrillResult(
   static final Duration BASELINE = Duration.ofSeconds(5);
   static final Duration MAX_RECOVERY = Duration.ofSeconds(5);
   static final String HEADER =
-      "Event         Target  Node  Took s  Failed saves  Longest pause ms  p99 before ms  Worst p99 ms  Recovery s";
+      "Event         Target  Node  Took s  Failed saves  Longest pause ms  p99 before ms  Worst p99 ms  Recovery s  Rate back s  Ready s";
 
   private static final long MAX_PAUSE_MILLIS = 1_000;
+  private static final Duration MAX_RESTART_TIME = Duration.ofSeconds(10);
+  private static final Duration MAX_POWER_CUT_RECOVERY = Duration.ofSeconds(20);
+  private static final double RECOVERED_RATE_SHARE = 0.9;
+  private static final int RATE_WINDOW_SECONDS = 3;
   private static final int COMMIT_ROUND_TRIP_COUNT = 4;
 
   /**
@@ -50,21 +56,8 @@ record DrillResult(
     /** stepTimes are the start of the event and, if it has one, the end of its fault. */
     static Latency measure(
         History history, List<Instant> stepTimes, Instant endTime, Duration delay) {
-      long startNanos = FaultImpact.toEpochNanos(stepTimes.getFirst());
-      long endNanos = FaultImpact.toEpochNanos(endTime);
-      NavigableMap<Long, List<Long>> latenciesBySecond = new TreeMap<>();
-      history.forEachCall(
-          call -> {
-            if (call.request().hasCommit()
-                && call.response().getOutcome().getStatus() == TransactionStatus.COMMITTED
-                && call.endNanos() < endNanos) {
-              latenciesBySecond
-                  .computeIfAbsent(
-                      Math.floorDiv(call.endNanos() - startNanos, 1_000_000_000),
-                      _ -> new ArrayList<>())
-                  .add(call.endNanos() - call.startNanos());
-            }
-          });
+      NavigableMap<Long, List<Long>> latenciesBySecond =
+          groupLatenciesBySecond(history, stepTimes.getFirst(), endTime);
       double beforeMs =
           computeP99Millis(
               latenciesBySecond.subMap(-BASELINE.toSeconds(), 0L).values().stream()
@@ -96,12 +89,52 @@ record DrillResult(
     }
   }
 
+  /** Returns the latencies of the commits that were acknowledged in each second since startTime. */
+  private static NavigableMap<Long, List<Long>> groupLatenciesBySecond(
+      History history, Instant startTime, Instant endTime) {
+    long startNanos = FaultImpact.toEpochNanos(startTime);
+    long endNanos = FaultImpact.toEpochNanos(endTime);
+    NavigableMap<Long, List<Long>> latenciesBySecond = new TreeMap<>();
+    history.forEachCall(
+        call -> {
+          if (call.request().hasCommit()
+              && call.response().getOutcome().getStatus() == TransactionStatus.COMMITTED
+              && call.endNanos() < endNanos) {
+            latenciesBySecond
+                .computeIfAbsent(
+                    Math.floorDiv(call.endNanos() - startNanos, 1_000_000_000),
+                    _ -> new ArrayList<>())
+                .add(call.endNanos() - call.startNanos());
+          }
+        });
+    return latenciesBySecond;
+  }
+
+  /**
+   * Returns the second after startTime from which each RATE_WINDOW_SECONDS have
+   * RECOVERED_RATE_SHARE of saveRate.
+   */
+  static long measureRateRecoverySeconds(
+      History history, Instant startTime, Instant endTime, int saveRate) {
+    var latenciesBySecond = groupLatenciesBySecond(history, startTime, endTime);
+    long second = Duration.between(startTime, endTime).toSeconds() - RATE_WINDOW_SECONDS;
+    while (second >= 0
+        && latenciesBySecond.subMap(second, second + RATE_WINDOW_SECONDS).values().stream()
+                .mapToInt(List::size)
+                .sum()
+            >= RECOVERED_RATE_SHARE * RATE_WINDOW_SECONDS * saveRate) {
+      second--;
+    }
+    return second + 1;
+  }
+
   static DrillResult create(
       DrillEvent event,
       DrillEvent.Target target,
       Drill.Steps steps,
       Instant recoveryTime,
       Instant endTime,
+      int saveRate,
       WorkloadReport load,
       History history,
       boolean isHistoryValid) {
@@ -113,6 +146,16 @@ record DrillResult(
     Duration delay = event == DrillEvent.DELAY ? Drill.EXTRA_ROUND_TRIP : Duration.ZERO;
     Latency latency = Latency.measure(history, steps.times(), endTime, delay);
     boolean verified = load.verified() && load.committed() > 0 && isHistoryValid;
+    long rateRecoverySeconds =
+        measureRateRecoverySeconds(history, steps.times().getLast(), endTime, saveRate);
+    boolean meetsLimits =
+        event == DrillEvent.POWER_CUT
+            ? rateRecoverySeconds <= MAX_POWER_CUT_RECOVERY.toSeconds()
+            : load.failedSaves() == 0
+                && pauseMillis <= MAX_PAUSE_MILLIS
+                && latency.recoverySeconds() <= MAX_RECOVERY.toSeconds()
+                && (event != DrillEvent.RESTART
+                    || steps.readyTime().compareTo(MAX_RESTART_TIME) <= 0);
     return new DrillResult(
         event.toString(),
         target.toString(),
@@ -122,20 +165,19 @@ record DrillResult(
         load.failedReads(),
         pauseMillis,
         latency,
+        rateRecoverySeconds,
+        steps.readyTime().toMillis() / 1e3,
         window.errors,
         load,
         verified,
-        verified
-            && load.failedSaves() == 0
-            && pauseMillis <= MAX_PAUSE_MILLIS
-            && latency.recoverySeconds() <= MAX_RECOVERY.toSeconds());
+        verified && meetsLimits);
   }
 
   String formatRow() {
     String row =
         String.format(
             Locale.ROOT,
-            "%-13s %-7s %4d %7.1f %,13d %,17d %,14.0f %,13.0f %11d  %s",
+            "%-13s %-7s %4d %7.1f %,13d %,17d %,14.0f %,13.0f %11d %12d %8.1f  %s",
             event,
             target,
             nodeId,
@@ -145,6 +187,8 @@ record DrillResult(
             latency.beforeMs(),
             latency.worstMs(),
             latency.recoverySeconds(),
+            rateRecoverySeconds,
+            readySeconds,
             !verified ? "WRONG" : passed ? "ok" : "MISS");
     return load.firstFailure() == null
         ? row

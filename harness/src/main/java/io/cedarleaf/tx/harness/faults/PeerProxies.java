@@ -16,16 +16,21 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -62,6 +67,10 @@ final class PeerProxies implements AutoCloseable {
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final List<String> targetAddresses = new CopyOnWriteArrayList<>();
   private final List<ServerSocket> twinListeners = new ArrayList<>();
+
+  /** Sockets that do not listen, and keep the ports of closed listeners from other use. */
+  private final Map<Integer, Socket> reservedPortsByNodeId = new HashMap<>();
+
   private @Nullable Twin twin;
   private BiPredicate<Integer, Integer> blockedLinks = (_, _) -> false;
   private volatile @Nullable Predicate<TransactionMessage> dropFilter;
@@ -92,6 +101,27 @@ final class PeerProxies implements AutoCloseable {
     return getTwinId();
   }
 
+  /** Refuses connections for nodeId, as a machine does whose node has exited. */
+  void stopListening(int nodeId) throws IOException {
+    ServerSocket listener = listeners.get(nodeId);
+    var reservation = new Socket();
+    reservedPortsByNodeId.put(nodeId, reservation);
+    reservation.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+    reservation.bind(listener.getLocalSocketAddress());
+    listener.close();
+  }
+
+  /** Undoes {@link #stopListening} for all nodes. */
+  void resumeListening() throws IOException {
+    for (var entry : reservedPortsByNodeId.entrySet()) {
+      try (Socket reservation = entry.getValue()) {
+        int nodeId = entry.getKey();
+        listeners.set(nodeId, startListener("127.0.0.1", reservation.getLocalPort(), nodeId));
+      }
+    }
+    reservedPortsByNodeId.clear();
+  }
+
   List<String> getAddresses() {
     return listeners.stream().map(listener -> "127.0.0.1:" + listener.getLocalPort()).toList();
   }
@@ -120,8 +150,9 @@ final class PeerProxies implements AutoCloseable {
   @Override
   public void close() throws IOException {
     healPartition();
-    for (ServerSocket listener : Iterables.concat(listeners, twinListeners)) {
-      listener.close();
+    for (Closeable socket :
+        Iterables.concat(listeners, twinListeners, reservedPortsByNodeId.values())) {
+      socket.close();
     }
   }
 
@@ -130,7 +161,11 @@ final class PeerProxies implements AutoCloseable {
   }
 
   private ServerSocket startListener(String host, int port, int targetId) throws IOException {
-    var listener = new ServerSocket(port, BACKLOG, InetAddress.ofLiteral(host));
+    var listener = new ServerSocket();
+    // Before a bind to port 0, the option would let the kernel choose the port of another proxy.
+    listener.setOption(StandardSocketOptions.SO_REUSEPORT, port != 0);
+    listener.bind(new InetSocketAddress(InetAddress.ofLiteral(host), port), BACKLOG);
+    listener.setOption(StandardSocketOptions.SO_REUSEPORT, true);
     startThread(() -> acceptConnections(listener, targetId));
     return listener;
   }

@@ -1,9 +1,12 @@
 # The JVM options of every node, except for its heap size. See journal/save-latency.md.
 # bin/cedartx sources this file, and LocalCluster loads it as Java properties.
 # The JVM writes its shared counters file during pauses, which a slow disk would lengthen.
-node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+PerfDisableSharedMem"
+# Without the trap limits, the compiler omits branches that have not run, and a failover discards
+# the compiled code of the save path. See journal/warm-start.md.
+node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+PerfDisableSharedMem -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
 node_linux_options="-XX:+UseTransparentHugePages"
-# Half of the heap is young. What survives one collection is long-lived, and is copied once.
-node_collector_options="-XX:+UseG1GC -XX:NewRatio=1 -XX:MaxTenuringThreshold=0"
+# Up to half of the heap is young; a fixed size would use up G1's reserve, and cause full collections.
+# What survives one collection is long-lived, and is copied once.
+node_collector_options="-XX:+UseG1GC -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=20 -XX:G1MaxNewSizePercent=50 -XX:MaxTenuringThreshold=0"
 # A user's option that matches this pattern replaces node_collector_options.
 other_collector_pattern="-XX:[+]Use(Z|Shenandoah|Serial|Parallel)GC"

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
@@ -18,7 +20,8 @@ import java.util.function.Predicate;
 
 /** Drains or decommissions nodes of a running cluster. Failures are CommandExceptions. */
 public final class NodeMaintenance {
-  private static final int MAX_CHECK_COUNT = 8;
+  private static final int RECURRENCE_COUNT = 8;
+  private static final int MAX_CHECK_COUNT = 64;
 
   private final AdminClient admin;
   private final List<String> endpoints;
@@ -45,12 +48,17 @@ public final class NodeMaintenance {
     return selection;
   }
 
-  /** Checks several times, because a replica knows no leader for a moment during a transfer. */
+  /**
+   * Checks until one reason has recurred, because a replica knows no leader for a moment during a
+   * transfer, and a drain starts one after another.
+   */
   public Optional<String> findUnsafeStopReason() throws InterruptedException {
+    Multiset<String> reasons = HashMultiset.create();
     for (int checkCount = 1; ; checkCount++) {
       Optional<String> unsafeReason =
           admin.fetchClusterStatus(endpoints).findUnsafeStopReason(selection);
-      if (unsafeReason.isEmpty() || checkCount == MAX_CHECK_COUNT) {
+      unsafeReason.ifPresent(reasons::add);
+      if (unsafeReason.isEmpty() || reasons.count(unsafeReason.get()) == RECURRENCE_COUNT || checkCount == MAX_CHECK_COUNT) {
         return unsafeReason;
       }
       Thread.sleep(StatusPoller.POLL_INTERVAL);

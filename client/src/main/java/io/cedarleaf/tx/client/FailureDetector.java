@@ -64,7 +64,8 @@ final class FailureDetector {
 
   /** Makes a node available once it has sent a map of this cluster, which goes to the router. */
   void recordResponses(Connection connection, List<Response> responses, long nowNanos) {
-    connection.health.recordReply(responses.get(responses.size() - 1).getIsolated(), nowNanos);
+    Response last = responses.get(responses.size() - 1);
+    connection.health.recordReply(last.getIsolated() || last.getAvoided(), nowNanos);
     if (!connection.isMain()) {
       return;
     }
@@ -139,7 +140,7 @@ final class FailureDetector {
       replaceConnection(connection, "stopped responding", nowNanos);
     } else if (isDegradedProxy(connection, nowNanos)) {
       // mutation client-degraded-proxy: delete statement
-      replaceConnection(connection, "its node does not reach the timestamp oracle", nowNanos);
+      replaceConnection(connection, "its node is isolated or slow", nowNanos);
     } else if (action == Action.PROBE) {
       sendProbe(connection, nowNanos);
     }

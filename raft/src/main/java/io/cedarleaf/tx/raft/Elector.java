@@ -27,11 +27,16 @@ final class Elector {
   private long leaderContactTick;
   private long deadlineTick;
   private int failedElectionCount;
+  private int silenceSuccessorIndex;
 
   Elector(ReplicaState state, RandomGenerator random) {
     this.state = state;
     this.random = random;
     resetDeadline();
+  }
+
+  void setSilenceSuccessorIndex(int index) {
+    silenceSuccessorIndex = index;
   }
 
   int getLeaderId() {
@@ -86,8 +91,13 @@ final class Elector {
     if (nodeId != leaderId || nodeId == state.nodeId) {
       return;
     }
+    scheduleSuccession(successorIndex);
     leaderId = Memberships.NO_NODE;
-    List<Integer> survivorIds = state.getVoterIds().stream().filter(id -> id != nodeId).toList();
+  }
+
+  /** The survivors campaign in turn, so that the first needs no random delay. */
+  private void scheduleSuccession(int successorIndex) {
+    List<Integer> survivorIds = state.getVoterIds().stream().filter(id -> id != leaderId).toList();
     int index = survivorIds.indexOf(state.nodeId);
     if (index >= 0) {
       long rank = Math.floorMod(index - successorIndex, survivorIds.size());
@@ -100,6 +110,10 @@ final class Elector {
 
   /** Must not be called on a leader. */
   void tick(boolean heartbeatDue) {
+    if (leaderId != Memberships.NO_NODE
+        && state.nowTick - leaderContactTick == state.options.minElectionTicks()) {
+      scheduleSuccession(silenceSuccessorIndex);
+    }
     if (election != null && !state.isHardStateDurable()) {
       // The requests have not left yet, so the timeout has not begun.
       deadlineTick++;

@@ -710,6 +710,11 @@ public final class RaftReplica {
     }
   }
 
+  /** Sets the successorIndex of {@link #reportNodeDown} for a leader that only falls silent. */
+  public void setSilenceSuccessorIndex(int index) {
+    elector.setSilenceSuccessorIndex(index);
+  }
+
   /** Stops leading or following, so that the next election timeout starts an election. */
   public void stepDown() {
     leader = null;

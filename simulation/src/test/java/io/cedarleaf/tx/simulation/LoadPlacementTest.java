@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -58,6 +60,25 @@ class LoadPlacementTest {
 
     assertThat(load.getLeaderCount(viralNodeId)).isGreaterThanOrEqualTo(SHARD_COUNT / 3 - 1);
     assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(successorId);
+  }
+
+  @Test
+  void givesARestartedNodeItsLeadersInSmallStepsAndNotTheOracle() {
+    setCostFactors(1.5 * COST_FACTOR);
+    SimulatedNode node = cluster.getNode(cluster.waitForLeader(SHARD_COUNT));
+    node.kill();
+    load.runLoad(5);
+    node.start();
+    List<Long> leaderCounts = new ArrayList<>();
+    for (int second = 0; second < 25; second++) {
+      load.runLoad(1);
+      leaderCounts.add(load.getLeaderCount(node.getId()));
+    }
+
+    assertThat(leaderCounts.stream().filter(count -> count > 0).findFirst().orElseThrow())
+        .isLessThanOrEqualTo(2);
+    assertThat(leaderCounts.getLast()).isGreaterThanOrEqualTo(SHARD_COUNT / 4);
+    assertThat(cluster.waitForLeader(SHARD_COUNT)).isNotEqualTo(node.getId());
   }
 
   @Test

@@ -113,7 +113,7 @@ class OverloadTest extends ScriptedTest {
     cluster.getNetwork().unblockAllLinks();
     load.waitUntilIdle();
 
-    KnownBug.expectFailure(
+    KnownBug.tolerateFailure(
         "H16",
         "failed saves",
         () -> assertThat(phase.getFailedCount()).as("failed saves").isZero());

@@ -21,6 +21,10 @@ public record PlacementRule(double load, double cost) {
   private static final double MIN_USEFUL_COST = 0.005;
   private static final double HOT_COST = 0.05;
 
+  public static boolean isLight(double load) {
+    return load <= LIGHT_LOAD;
+  }
+
   /** Returns whether the timer is so late that any loop with room is a better leader. */
   public boolean isOverloaded() {
     return load > SATURATED_LOAD + MARGIN;

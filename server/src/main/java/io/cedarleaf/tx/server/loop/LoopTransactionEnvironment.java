@@ -15,6 +15,7 @@ import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
+import java.util.function.BooleanSupplier;
 import org.agrona.MutableDirectBuffer;
 
 /** Gives the transaction protocol the clock and network of one loop. */
@@ -26,6 +27,7 @@ final class LoopTransactionEnvironment implements Environment {
   private final ChunkAssembler assembler;
   private final LoadGauge load;
   private final HealthMonitor health;
+  private final BooleanSupplier isAvoided;
   private final LocalFrames localFrames;
 
   LoopTransactionEnvironment(
@@ -35,7 +37,9 @@ final class LoopTransactionEnvironment implements Environment {
       ChunkAssembler assembler,
       LocalFrames localFrames,
       LoadGauge load,
-      HealthMonitor health) {
+      HealthMonitor health,
+      BooleanSupplier isAvoided) {
+    this.isAvoided = isAvoided;
     this.context = context;
     this.environment = environment;
     this.frameBatcher = frameBatcher;
@@ -64,6 +68,11 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public boolean isSlow() {
     return health.isSlow();
+  }
+
+  @Override
+  public boolean isAvoided() {
+    return isAvoided.getAsBoolean();
   }
 
   @Override

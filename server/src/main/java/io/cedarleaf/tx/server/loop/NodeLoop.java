@@ -147,7 +147,14 @@ public final class NodeLoop implements AutoCloseable {
             context, environment, disk, frameBatcher, frameBudget, replicasByGroup.values());
     var transactionEnvironment =
         new LoopTransactionEnvironment(
-            context, environment, frameBatcher, assembler, localFrames, load, health);
+            context,
+            environment,
+            frameBatcher,
+            assembler,
+            localFrames,
+            load,
+            health,
+            this::isAvoided);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
     var announcer =
         new LeaderAnnouncer(
@@ -266,6 +273,11 @@ public final class NodeLoop implements AutoCloseable {
   /** Thread-safe, and valid after close. */
   public LogEnd getDurableLogEnd() {
     return disk.getLog().getDurableEnd();
+  }
+
+  /** Returns whether this loop writes more to its log than an idle one. */
+  public boolean hasWrites() {
+    return disk.getCatchUpPacer().isActive();
   }
 
   public boolean isDraining() {
@@ -421,8 +433,7 @@ public final class NodeLoop implements AutoCloseable {
   private void handleNodeDown(int nodeId) {
     transactions.reportNodeDown(nodeId);
     for (ReplicaDriver replica : replicasByGroup.values()) {
-      // Consecutive groups of this loop get different successors.
-      replica.getRaft().reportNodeDown(nodeId, replica.getGroup() / identity.loopCount());
+      replica.getRaft().reportNodeDown(nodeId, replica.getSuccessorIndex());
       replica.markRaftChanged();
     }
   }
@@ -453,10 +464,11 @@ public final class NodeLoop implements AutoCloseable {
     if (started) {
       snapshotReceiver.resumeInstalls();
       scheduler.unblockReplicas();
+      long turnEndNanos = context.getNowNanos();
       int passCount = 0;
       do {
         deliverOwnFrame();
-        scheduler.advanceReplicas();
+        scheduler.advanceReplicas(turnEndNanos);
         transactions.finishTurn();
       } while (localFrames.hasOwnFrame() && ++passCount < MAX_LOCAL_PASS_COUNT);
       scheduler.startRoundIfDue();
@@ -467,8 +479,7 @@ public final class NodeLoop implements AutoCloseable {
       localFrames.sendSiblingFrames(identity.nodeId());
     }
     context.finishTurn();
-    if (inbox.finishTurn()
-        || (started && (scheduler.hasDirtyReplicas() || localFrames.hasOwnFrame()))) {
+    if (inbox.finishTurn() || (started && (scheduler.needsTurn() || localFrames.hasOwnFrame()))) {
       context.requestTurnEnd();
     }
   }
@@ -480,6 +491,10 @@ public final class NodeLoop implements AutoCloseable {
       router.routeFrame(frame, started);
       frame.release();
     }
+  }
+
+  private boolean isAvoided() {
+    return balancer.isAvoided();
   }
 
   private int getRequestCount() {

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a new JVM compile the code of a leader, by running synthetic requests and failovers on a
  * {@link WarmUpCluster}. The real node has priority: the warm-up starts once that has recovered,
- * and ends if it wins an election under load. See journal/warm-start.md.
+ * and real load replaces it, as a leader or as a follower. See journal/warm-start.md.
  */
 public final class WarmUp implements Closeable {
   /** The group of all threads of the private cluster, whose log lines would mislead an operator. */
@@ -45,7 +45,7 @@ public final class WarmUp implements Closeable {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** The node is under load if this many consecutive polls find a client request in progress. */
+  /** The node is under load if this many consecutive polls find it busy. */
   private static final int LOADED_POLL_COUNT = 3;
 
   /** The compiler omits branches that have never run, so the failovers start early. */
@@ -163,14 +163,15 @@ public final class WarmUp implements Closeable {
     return true;
   }
 
-  /** A leader's real requests warm its code too, and need its cores. */
+  /** Real requests and replication warm the code too, and need the cores. */
   private boolean isCancelled() {
     if (System.nanoTime() - lastPollNanos >= POLL_INTERVAL.toNanos()) {
       lastPollNanos = System.nanoTime();
-      boolean isLoadedLeader =
-          realBudget.getUsedBytes(NodeMemoryBudget.Use.REQUESTS) > 0
-              && queryRealLoops(WarmUp::leadsAnyGroup).contains(true);
-      loadedPollCount = isLoadedLeader ? loadedPollCount + 1 : 0;
+      boolean hasRequests = realBudget.getUsedBytes(NodeMemoryBudget.Use.REQUESTS) > 0;
+      boolean isLoaded =
+          queryRealLoops(loop -> loop.hasWrites() || (hasRequests && leadsAnyGroup(loop)))
+              .contains(true);
+      loadedPollCount = isLoaded ? loadedPollCount + 1 : 0;
       if (loadedPollCount >= LOADED_POLL_COUNT) {
         stopRequested = true;
       }

@@ -104,7 +104,10 @@ final class Admission {
     for (int index = 0; index < request.creditedShards.length; index++) {
       CreditQueue queue = getQueue(request, index);
       int load = isLate ? LATE_REQUEST_LOAD : getLoad(request, queue);
-      if (isAnswered && load >= HIGH_LOAD && !hasNewLeader(queue)) {
+      if (isAnswered
+          && load >= HIGH_LOAD
+          && !hasNewLeader(queue)
+          && !rpcClient.hasStartedToLead(LEADER_WARM_UP_NANOS)) {
         overload.recordCongestedRequest();
       }
       queue.releaseCredits(request.cost, isAnswered, load);

@@ -37,6 +37,7 @@ public final class ClientResponse {
   private int hotSlot = Sharding.NO_SLOT;
   private int batchDelayMicros;
   private boolean isolated;
+  private boolean avoided;
   private Response message = Response.getDefaultInstance();
   private long commitTimestamp;
   private @Nullable DirectBuffer readResult;
@@ -53,6 +54,7 @@ public final class ClientResponse {
   public ClientResponse replaceBody(Response body) {
     var response = new ClientResponse().reset(requestId, requestType).setMessage(body);
     response.isolated = isolated;
+    response.avoided = avoided;
     return response;
   }
 
@@ -82,6 +84,9 @@ public final class ClientResponse {
     }
     if (isolated) {
       size += computeVarintSize(Response.ISOLATED_FIELD_NUMBER, 1);
+    }
+    if (avoided) {
+      size += computeVarintSize(Response.AVOIDED_FIELD_NUMBER, 1);
     }
     if (commitTimestamp != 0) {
       return size + computeDelimitedSize(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
@@ -119,6 +124,9 @@ public final class ClientResponse {
     }
     if (isolated) {
       writer.writeVarint(Response.ISOLATED_FIELD_NUMBER, 1);
+    }
+    if (avoided) {
+      writer.writeVarint(Response.AVOIDED_FIELD_NUMBER, 1);
     }
     if (commitTimestamp != 0) {
       writer.beginDelimited(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
@@ -194,6 +202,10 @@ public final class ClientResponse {
 
   void setBatchDelayMicros(int delayMicros) {
     batchDelayMicros = delayMicros;
+  }
+
+  void setAvoided(boolean isAvoided) {
+    avoided = isAvoided;
   }
 
   void setIsolated(boolean isIsolated) {

@@ -171,6 +171,7 @@ public final class Gateway {
   void sendResponse(ResponseSink sink, ClientResponse response) {
     response.setBatchDelayMicros(context.environment.getBatchDelayMicros());
     response.setIsolated(timestampClient.isIsolated());
+    response.setAvoided(context.environment.isAvoided());
     hasRespondedSinceTick = true;
     sink.acceptResponse(response);
     response.clearBody();

@@ -16,6 +16,11 @@ public interface Environment {
   /** Returns whether this is the loop of its node that gets the calls for group. */
   boolean ownsGroup(int group);
 
+  /** Returns the value for Response.avoided. */
+  default boolean isAvoided() {
+    return false;
+  }
+
   /** Returns whether this loop is far slower than its peers, so that none should wait for it. */
   default boolean isSlow() {
     return false;

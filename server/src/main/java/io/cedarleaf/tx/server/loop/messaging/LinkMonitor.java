@@ -46,7 +46,10 @@ public final class LinkMonitor implements LoopComponent {
 
   private static final long DETOUR_RETENTION_NANOS = SECONDS.toNanos(60);
 
-  /** Shorter detours, as after a lost packet, are not reported. */
+  /**
+   * A link is cut once only its relay has answered for this long. A busy or lossy link still has
+   * direct answers, and a node that was paused has had none through a relay either.
+   */
   private static final long MIN_REPORTED_NANOS = SECONDS.toNanos(1);
 
   /** In an overloaded cluster many links are silent, and probes would add to the load. */
@@ -91,7 +94,8 @@ public final class LinkMonitor implements LoopComponent {
         .filter(
             link ->
                 link.outage != null
-                    && nowNanos - link.outage.startNanos >= MIN_REPORTED_NANOS
+                    && nowNanos - link.outage.directAnswerNanos >= MIN_REPORTED_NANOS
+                    && nowNanos - link.outage.relayStartNanos >= MIN_REPORTED_NANOS
                     && hasWorkingDetour(link, nowNanos))
         .map(link -> link.nodeId)
         .toList();

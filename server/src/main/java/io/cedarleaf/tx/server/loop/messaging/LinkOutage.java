@@ -10,6 +10,7 @@ final class LinkOutage {
   /** The answers on the direct link since the last probe that got none. */
   int directAnswerCount;
 
+  /** The time of the last of those answers, or startNanos. */
   long directAnswerNanos;
 
   /** The link through which a probe was last answered. */
@@ -22,5 +23,6 @@ final class LinkOutage {
 
   LinkOutage(long startNanos) {
     this.startNanos = startNanos;
+    directAnswerNanos = startNanos;
   }
 }

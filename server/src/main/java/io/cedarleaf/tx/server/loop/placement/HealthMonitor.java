@@ -208,7 +208,7 @@ public final class HealthMonitor implements LoopComponent {
     intervalStartNanos = nowNanos;
     adjustFrameRate(sample, nowNanos);
     boolean wasSlow = detector.isSlow();
-    detector.finishInterval(Math.max(sample, utilization), nowNanos);
+    detector.finishInterval(sample, nowNanos);
     int loopIndex = context.getIdentity().loopIndex();
     if (detector.isSlow() && !wasSlow) {
       context.countEvent(LoopEvent.SLOWNESS_DETECTED);

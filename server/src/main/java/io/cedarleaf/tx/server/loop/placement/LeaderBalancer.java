@@ -44,6 +44,9 @@ public final class LeaderBalancer implements LoopComponent {
 
   private static final int MAX_UNAPPLIED_COUNT = 256;
 
+  /** The ticks of a busy loop are late, and its reports would expire. */
+  private static final long MAX_REPORT_INTERVAL_NANOS = Duration.ofMillis(600).toNanos();
+
   /** How long a node must have accepted leadership before balancing gives it any. */
   private static final long STABLE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -59,13 +62,17 @@ public final class LeaderBalancer implements LoopComponent {
   private final HealthMonitor health;
   private final LoadEstimator estimator;
   private final CutLinkRule cutLinkRule;
+  private final SlowStart slowStart = new SlowStart();
   private final FrameBatcher frameBatcher;
   private final SnapshotSender snapshotSender;
   private final Collection<ReplicaDriver> replicas;
   private final Map<Integer, Transfer> transfersByGroup = new HashMap<>();
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private long lastBalanceNanos;
+  private long lastReportNanos;
   private int imbalanceCount;
+  private boolean isCatchingUp;
+  private boolean isAvoided;
   private boolean reportedSlow;
   private boolean stopping;
   private boolean draining;
@@ -89,6 +96,12 @@ public final class LeaderBalancer implements LoopComponent {
     this.snapshotSender = snapshotSender;
     this.replicas = replicas;
     lastBalanceNanos = context.getNowNanos();
+    lastReportNanos = lastBalanceNanos;
+  }
+
+  /** Returns whether clients should prefer other nodes: this loop would only delay their calls. */
+  public boolean isAvoided() {
+    return isAvoided;
   }
 
   public void handOverLeadership(Runnable callback) {
@@ -112,21 +125,31 @@ public final class LeaderBalancer implements LoopComponent {
     boolean spaceChanged = disk.getSpaceMonitor().measureSpace();
     if (spaceChanged
         || tickNumber % PeerReports.REPORT_INTERVAL_TICKS == 0
+        || context.getTaskStartNanos() - lastReportNanos >= MAX_REPORT_INTERVAL_NANOS
         || reportedSlow != health.isSlow()) {
+      lastReportNanos = context.getTaskStartNanos();
+      isCatchingUp = replicas.stream().anyMatch(LeaderBalancer::isCatchingUp);
       reportedSlow = health.isSlow();
       cutLinkRule.updateDecision();
       replicas.forEach(this::sendReport);
       // mutation scrub-diverged-leader: delete statement
       evacuateLeaders((replica, _) -> replica.isQuarantined(), Integer.MAX_VALUE);
     }
+    isAvoided =
+        (isCatchingUp || health.isSlow())
+            && replicas.stream().noneMatch(replica -> replica.getRaft().isLeader());
     boolean isBalanceDue = context.getTaskStartNanos() - lastBalanceNanos >= BALANCE_INTERVAL_NANOS;
     if (isBalanceDue) {
       lastBalanceNanos = context.getTaskStartNanos();
       estimator.finishInterval(replicas);
+      slowStart.countLeaders(replicas, lastBalanceNanos);
     }
-    if (stopping || cutLinkRule.mustYield()) {
+    if (stopping) {
       evacuateLeaders((_, _) -> true, Integer.MAX_VALUE);
       completeHandover();
+    } else if (cutLinkRule.mustYield() && !draining) {
+      // One node cannot lead all groups at a load that makes a loop yield.
+      evacuateLeaders((replica, _) -> listSuccessors(replica).size() > 1, Integer.MAX_VALUE);
     } else if (draining) {
       if (health.isSlow() || tickNumber % DRAIN_INTERVAL_TICKS == 0) {
         evacuateLeaders((_, _) -> true, 1);
@@ -136,6 +159,18 @@ public final class LeaderBalancer implements LoopComponent {
     } else if (isBalanceDue) {
       balanceLeaders();
     }
+  }
+
+  /** Returns whether replica receives or applies a backlog, for which its loop has little time. */
+  private static boolean isCatchingUp(ReplicaDriver replica) {
+    return replica.hasLeaderOrTransfer()
+        && !replica.isMoveTarget()
+        && (replica.isRecovering() || (replica.isRunning() && hasUnappliedBacklog(replica)));
+  }
+
+  private static boolean hasUnappliedBacklog(ReplicaDriver replica) {
+    RaftReplica raft = replica.getRaft();
+    return raft.getCommitIndex() - raft.getAppliedIndex() > MAX_UNAPPLIED_COUNT;
   }
 
   private void sendReport(ReplicaDriver replica) {
@@ -148,7 +183,7 @@ public final class LeaderBalancer implements LoopComponent {
         replica.isRunning()
             && !raft.isRecovering()
             && !replica.isQuarantined()
-            && raft.getCommitIndex() - raft.getAppliedIndex() <= MAX_UNAPPLIED_COUNT;
+            && !hasUnappliedBacklog(replica);
     ReplicaReport report =
         ReplicaReport.newBuilder()
             .setGroup(replica.getGroup())
@@ -167,7 +202,7 @@ public final class LeaderBalancer implements LoopComponent {
             .setQuarantined(replica.isQuarantined())
             .setUnverifiedCopy(replica.getComparison().copyVerification.isPending())
             .setSlow(health.isSlow())
-            .setInBackoff(health.isInBackoff())
+            .setInBackoff(health.isInBackoff() || isCatchingUp)
             .setLoadPercent((int) Math.round(100 * health.getLoad()))
             .build();
     for (int nodeId : replica.getMemberIds()) {
@@ -198,14 +233,12 @@ public final class LeaderBalancer implements LoopComponent {
     if (candidates.stream().anyMatch(replica -> findRelievingNode(replica).isPresent())) {
       if (++imbalanceCount >= MIN_IMBALANCE_COUNT) {
         imbalanceCount = 0;
-        for (ReplicaDriver replica : candidates) {
-          findRelievingNode(replica).ifPresent(nodeId -> transferWithBackoff(replica, nodeId));
-        }
+        relieveLoop(candidates);
       }
       return;
     }
     imbalanceCount = 0;
-    for (ReplicaDriver replica : leaders) {
+    for (ReplicaDriver replica : PlacementRule.isLight(health.getLoad()) ? leaders : shards) {
       int preferredId = Sharding.getTargetNodes(context.getMap(), replica.getGroup()).getFirst();
       if (isMovable(replica)
           && isStable(replica, preferredId)
@@ -215,6 +248,15 @@ public final class LeaderBalancer implements LoopComponent {
           && transferWithBackoff(replica, preferredId)) {
         return;
       }
+    }
+  }
+
+  private void relieveLoop(List<ReplicaDriver> candidates) {
+    for (ReplicaDriver replica : candidates) {
+      findRelievingNode(replica)
+          .filter(id -> slowStart.permitsTransfer(id, estimator.createRule(replica).isOverloaded()))
+          .filter(id -> transferWithBackoff(replica, id))
+          .ifPresent(slowStart::recordTransfer);
     }
   }
 

@@ -49,6 +49,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
 
   private static final long NOT_LEADING = -1;
 
+  /** A follower with more unapplied entries than this has a backlog. */
+  private static final int MAX_CURRENT_ENTRY_COUNT = 32;
+
   private final int group;
   private final LoopContext context;
   private final LoopDisk disk;
@@ -115,6 +118,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
             context.getRandom(),
             stored,
             context.getEntryPool());
+    raft.setSilenceSuccessorIndex(getSuccessorIndex());
     leaderChanges = new LeaderChangeTracker(context, raft);
     confirmations = new ConfirmationQueue(raft);
     peerReports = new PeerReports(context.getNowNanos());
@@ -141,6 +145,11 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
 
   public int getGroup() {
     return group;
+  }
+
+  /** Consecutive groups of a loop get different successors when their leader fails. */
+  public int getSuccessorIndex() {
+    return group / context.getIdentity().loopCount();
   }
 
   /** After a call of a mutator, call {@link #markRaftChanged}. */
@@ -395,9 +404,12 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     }
   }
 
-  /** Applies committed entries and completes confirmations. Returns false if it lacks memory. */
-  boolean advanceReplica() {
-    boolean completed = applyEntries();
+  /**
+   * Applies committed entries and completes confirmations. Returns false if it lacks memory, or is
+   * a follower with a backlog at backlogDeadlineNanos.
+   */
+  boolean advanceReplica(long backlogDeadlineNanos) {
+    boolean completed = applyEntries(backlogDeadlineNanos);
     confirmations.runConfirmedCallbacks();
     return completed;
   }
@@ -577,10 +589,18 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         : Math.min(raft.getCommitIndex(), raft.getDurableIndex());
   }
 
-  private boolean applyEntries() {
+  private boolean hasBacklog() {
+    return getApplicableIndex() - raft.getAppliedIndex() > MAX_CURRENT_ENTRY_COUNT
+        && !raft.isLeader();
+  }
+
+  private boolean applyEntries(long backlogDeadlineNanos) {
     while (isRunning() && raft.getAppliedIndex() < getApplicableIndex()) {
       if (disk.isStoreBacklogFull()) {
         context.countEvent(LoopEvent.APPLY_BLOCKED_BY_STORE);
+        return false;
+      }
+      if (hasBacklog() && context.getNowNanos() - backlogDeadlineNanos >= 0) {
         return false;
       }
       LogEntry next = raft.peekCommittedEntry();

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.messaging.ReplicationPacer;
 import java.util.ArrayList;
@@ -7,6 +9,12 @@ import java.util.List;
 
 /** Tracks which replicas of a loop have work, so that the end of a turn visits only those. */
 public final class ReplicaScheduler {
+  /**
+   * The time in each turn for the backlogs of followers, as after a restart. Longer turns would
+   * delay acknowledgments and probes, and the peers would take the links for cut.
+   */
+  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(5);
+
   private final LoopDisk disk;
   private final ReplicationPacer pacer;
   private List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
@@ -15,7 +23,9 @@ public final class ReplicaScheduler {
   /** These have proposals or confirmations for the next replication round. */
   private final List<ReplicaDriver> waitingLeaders = new ArrayList<>();
 
-  /** These have committed entries that wait for the store's backlog or the intents to shrink. */
+  /**
+   * These have committed entries that wait for the store's backlog to shrink, or for a later turn.
+   */
   private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
 
   public ReplicaScheduler(LoopDisk disk, ReplicationPacer pacer) {
@@ -27,22 +37,28 @@ public final class ReplicaScheduler {
     dirtyReplicas.add(replica);
   }
 
-  public boolean hasDirtyReplicas() {
-    return !dirtyReplicas.isEmpty();
+  public boolean needsTurn() {
+    return !dirtyReplicas.isEmpty() || canUnblockReplicas();
   }
 
   public void unblockReplicas() {
-    if (!blockedReplicas.isEmpty() && !disk.isStoreBacklogFull()) {
+    if (canUnblockReplicas()) {
       blockedReplicas.forEach(ReplicaDriver::markDirty);
       blockedReplicas.clear();
     }
   }
 
-  public void advanceReplicas() {
+  private boolean canUnblockReplicas() {
+    return !blockedReplicas.isEmpty() && !disk.isStoreBacklogFull();
+  }
+
+  /** turnEndNanos is the time at which the end of this turn began. */
+  public void advanceReplicas(long turnEndNanos) {
     // The list may grow during the iteration.
     for (int index = 0; index < dirtyReplicas.size(); index++) {
       ReplicaDriver replica = dirtyReplicas.get(index);
-      if (!replica.advanceReplica() && !blockedReplicas.contains(replica)) {
+      if (!replica.advanceReplica(turnEndNanos + MAX_BACKLOG_NANOS)
+          && !blockedReplicas.contains(replica)) {
         blockedReplicas.add(replica);
       }
     }

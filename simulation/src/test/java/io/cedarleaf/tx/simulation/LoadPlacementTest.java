@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.simulation;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Leaders follow the measured CPU utilization, and a hot shard stays where it is. */

@@ -58,7 +58,9 @@ public final class NodeMaintenance {
       Optional<String> unsafeReason =
           admin.fetchClusterStatus(endpoints).findUnsafeStopReason(selection);
       unsafeReason.ifPresent(reasons::add);
-      if (unsafeReason.isEmpty() || reasons.count(unsafeReason.get()) == RECURRENCE_COUNT || checkCount == MAX_CHECK_COUNT) {
+      if (unsafeReason.isEmpty()
+          || reasons.count(unsafeReason.get()) == RECURRENCE_COUNT
+          || checkCount == MAX_CHECK_COUNT) {
         return unsafeReason;
       }
       Thread.sleep(StatusPoller.POLL_INTERVAL);

@@ -54,6 +54,6 @@ public record PlacementRule(double load, double cost) {
   public boolean permitsEvacuation(
       double targetLoad, boolean isNeededForQuorum, boolean isPersistent) {
     double maxLoad = isPersistent ? MAX_EVACUATION_LOAD : SATURATED_LOAD;
-    return targetLoad + cost < (isNeededForQuorum ? LIGHT_LOAD + MARGIN : maxLoad);
+    return targetLoad + cost < (isNeededForQuorum ? LIGHT_LOAD : maxLoad);
   }
 }

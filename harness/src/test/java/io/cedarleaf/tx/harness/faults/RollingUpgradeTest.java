@@ -34,7 +34,12 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeTest {
   private static final int NODE_COUNT = 3;
   private static final int SHARD_COUNT = 6;
-  private static final int SAVE_RATE = Integer.getInteger("upgrade.rate", 200);
+
+  /** A fixed rate can exceed what a busy machine serves, and the nodes then rightly shed load. */
+  private static final int SAVER_COUNT = 4;
+
+  /** If set, this many saves per second replace the savers. */
+  private static final int SAVE_RATE = Integer.getInteger("upgrade.rate", 0);
 
   /** The stop file ends the loads long before. */
   private static final Duration MAX_LOAD_DURATION = Duration.ofMinutes(10);
@@ -55,7 +60,9 @@ class RollingUpgradeTest {
             NODE_COUNT,
             SHARD_COUNT,
             LocalCluster.Settings.findFreeBasePort(NODE_COUNT),
-            List.of("-Xmx512m"),
+            // Each process lives for seconds, in which the optimizing compiler would only take CPU
+            // time.
+            List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"),
             List.of("--loops=2"));
     try (var temporary = new TemporaryCluster("upgrade", settings)) {
       cluster = temporary.getCluster();
@@ -72,12 +79,16 @@ class RollingUpgradeTest {
     Path saveFile = directory.resolve("saves.history");
     WorkloadOptions saveOptions =
         new WorkloadOptions(Profile.CEDARLEAF)
-            .setRate(SAVE_RATE)
             .setPreload(false)
             .setWarmUp(Duration.ZERO)
             .setDuration(MAX_LOAD_DURATION)
             .setStopFile(stopFile)
             .setHistoryFile(saveFile);
+    if (SAVE_RATE > 0) {
+      saveOptions.setRate(SAVE_RATE);
+    } else {
+      saveOptions.setConcurrency(SAVER_COUNT);
+    }
     Future<WorkloadReport> saves =
         FaultsCommand.startTask(
             () -> Workload.runWorkload(cluster.createClientOptions(), saveOptions, _ -> {}));

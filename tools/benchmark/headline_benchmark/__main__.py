@@ -198,6 +198,8 @@ def main() -> int:
         else:
             directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         benchmark = Benchmark(arguments, directory, cleanup)
+        # On a node's core, this process would preempt an event loop while it samples the counters.
+        os.sched_setaffinity(0, benchmark.generator_cpus)
         benchmark.start_cluster()
         lines = benchmark.run_phases()
         (directory / "result.json").write_text(json.dumps(lines, indent=2))

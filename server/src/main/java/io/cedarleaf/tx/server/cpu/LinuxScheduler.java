@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** The scheduler's system calls for one thread. Each fails harmlessly if the thread has ended. */
 final class LinuxScheduler {
   /** The ID that names the calling thread. */
-  private static final int CURRENT_THREAD_ID = 0;
+  static final int CURRENT_THREAD_ID = 0;
 
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;

@@ -7,11 +7,18 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
 
 /** Applies a {@link ThreadPlacement} to each thread of this process, and undoes that. */
-final class ThreadPinner {
+public final class ThreadPinner {
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
   private static final int MAIN_THREAD_ID = (int) ProcessHandle.current().pid();
+
+  /** Places the calling thread by its name. Guarded by the class. */
+  private static Consumer<String> startAction = _ -> {};
 
   private final int loopCount;
   private final boolean canLeaveIdleClass = LinuxScheduler.canLeaveIdleClass();
@@ -21,6 +28,23 @@ final class ThreadPinner {
     this.loopCount = loopCount;
   }
 
+  /**
+   * Returns a cached pool whose threads place themselves as they start. Until the next sample, a
+   * thread that a loop has started would otherwise share that loop's core.
+   */
+  public static ExecutorService createPool(String namePrefix) {
+    ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
+    return Executors.newCachedThreadPool(
+        worker ->
+            factory.newThread(
+                () -> {
+                  synchronized (ThreadPinner.class) {
+                    startAction.accept(namePrefix);
+                  }
+                  worker.run();
+                }));
+  }
+
   /** The main thread is never pinned, so it keeps the cores that the operator has chosen. */
   static BitSet getNodeCores() {
     return LinuxScheduler.getAffinity(MAIN_THREAD_ID);
@@ -28,6 +52,13 @@ final class ThreadPinner {
 
   /** Must be repeated, because a new thread inherits the placement of the one that started it. */
   void placeThreads(BitSet nodeCores, boolean isPinned) throws IOException {
+    setStartAction(
+        isPinned
+            ? name ->
+                applyPlacement(
+                    LinuxScheduler.CURRENT_THREAD_ID,
+                    ThreadPlacement.choosePlacement(name, nodeCores, loopCount))
+            : _ -> {});
     Map<Integer, ThreadPlacement> placements = new HashMap<>();
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
       for (Path task : tasks) {
@@ -38,14 +69,23 @@ final class ThreadPinner {
                 : new ThreadPlacement(nodeCores, false);
         placements.put(threadId, placement);
         if (threadId != MAIN_THREAD_ID && !placement.equals(placementsByThreadId.get(threadId))) {
-          LinuxScheduler.setAffinity(threadId, placement.cores());
-          if (canLeaveIdleClass) {
-            LinuxScheduler.setIdleClass(threadId, placement.isIdleClass());
-          }
+          applyPlacement(threadId, placement);
         }
       }
     }
     placementsByThreadId = placements;
+  }
+
+  /** Waits for a running action, so that none pins its thread after the threads are restored. */
+  private static synchronized void setStartAction(Consumer<String> action) {
+    startAction = action;
+  }
+
+  private void applyPlacement(int threadId, ThreadPlacement placement) {
+    LinuxScheduler.setAffinity(threadId, placement.cores());
+    if (canLeaveIdleClass) {
+      LinuxScheduler.setIdleClass(threadId, placement.isIdleClass());
+    }
   }
 
   private static String readName(Path task) {

@@ -8,24 +8,26 @@ import java.util.regex.Pattern;
 record ThreadPlacement(BitSet cores, boolean isIdleClass) {
   // Linux keeps the first 15 characters of a thread's name.
   private static final Pattern LOOP_NAME = Pattern.compile("loop-(\\d+)");
-  private static final Pattern IO_NAME = Pattern.compile("log-|client-port");
+  private static final Pattern IO_NAME = Pattern.compile("log-|store-|client-port");
   private static final Pattern BACKGROUND_NAME = Pattern.compile("disk-|rocksdb|C[12] Compiler");
 
   /**
-   * Gives each loop one of the first nodeCores, and the log and client port threads the others.
-   * Background threads get the idle time of all. The collector's threads keep all cores, because
+   * Gives each loop one of the first nodeCores, and the log, store and client port threads the others.
+   * Background threads get the idle time of those others: on a loop's core, one could be preempted
+   * for hundreds of milliseconds while it holds a lock. The collector's threads keep all cores, because
    * the loops wait for them.
    */
   static ThreadPlacement choosePlacement(String threadName, BitSet nodeCores, int loopCount) {
     int[] coreIds = nodeCores.stream().toArray();
     var cores = (BitSet) nodeCores.clone();
+    boolean isBackground = BACKGROUND_NAME.matcher(threadName).lookingAt();
     Matcher loopName = LOOP_NAME.matcher(threadName);
     if (loopName.lookingAt()) {
       cores.clear();
       cores.set(coreIds[Integer.parseInt(loopName.group(1)) % loopCount]);
-    } else if (IO_NAME.matcher(threadName).lookingAt()) {
+    } else if (isBackground || IO_NAME.matcher(threadName).lookingAt()) {
       cores.clear(0, coreIds[loopCount]);
     }
-    return new ThreadPlacement(cores, BACKGROUND_NAME.matcher(threadName).lookingAt());
+    return new ThreadPlacement(cores, isBackground);
   }
 }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Slowness;
+import io.cedarleaf.tx.server.cpu.ThreadPinner;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.context.LoopEnvironment;
@@ -76,6 +77,7 @@ public final class LoopThread
   private final Consumer<Throwable> fatalErrorHandler;
   private final TurnEventLoop eventLoop;
   private final ExecutorService diskThreads;
+  private final ExecutorService storeThreads;
   private final ExecutorService logThread;
   private final CpuMeter cpuMeter = new CpuMeter();
   private final DiskProbe diskProbe = new DiskProbe();
@@ -117,9 +119,8 @@ public final class LoopThread
     logThread =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("log-" + identity.loopIndex()).factory());
-    diskThreads =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("disk-" + identity.loopIndex() + "-", 0).factory());
+    diskThreads = ThreadPinner.createPool("disk-" + identity.loopIndex() + "-");
+    storeThreads = ThreadPinner.createPool("store-" + identity.loopIndex() + "-");
   }
 
   /** Makes the loop send its frames through network, and not through sockets. Call before start. */
@@ -227,6 +228,7 @@ public final class LoopThread
       loop.close();
     }
     diskThreads.shutdown();
+    storeThreads.shutdown();
     logThread.shutdown();
   }
 
@@ -364,7 +366,16 @@ public final class LoopThread
 
   @Override
   public void executeInBackground(Runnable task) {
-    diskThreads.execute(
+    executeOnPool(diskThreads, task);
+  }
+
+  @Override
+  public void executeOnStoreThread(Runnable task) {
+    executeOnPool(storeThreads, task);
+  }
+
+  private void executeOnPool(ExecutorService pool, Runnable task) {
+    pool.execute(
         () -> {
           try {
             task.run();

@@ -31,6 +31,7 @@ class ThreadPinnerTest {
     try (var loop = createThread("loop-0-1-1");
         var log = createThread("log-0");
         var disk = createThread("disk-0-0");
+        var store = ThreadPinner.createPool("store-0-");
         var child = createThread("child");
         var other = createThread("other")) {
       for (ExecutorService thread : new ExecutorService[] {loop, log, disk, other}) {
@@ -42,15 +43,17 @@ class ThreadPinnerTest {
 
         assertThat(readPlacement(loop)).isEqualTo(new ThreadPlacement(loopCores, false));
         assertThat(readPlacement(child)).isEqualTo(new ThreadPlacement(loopCores, false));
+        assertThat(loop.submit(() -> readPlacement(store)).get())
+            .isEqualTo(new ThreadPlacement(otherCores, false));
         assertThat(readPlacement(log)).isEqualTo(new ThreadPlacement(otherCores, false));
         assertThat(readPlacement(disk))
-            .isEqualTo(new ThreadPlacement(nodeCores, LinuxScheduler.canLeaveIdleClass()));
+            .isEqualTo(new ThreadPlacement(otherCores, LinuxScheduler.canLeaveIdleClass()));
         assertThat(readPlacement(other)).isEqualTo(unpinned);
         assertThat(ThreadPinner.getNodeCores()).isEqualTo(nodeCores);
       } finally {
         pinner.placeThreads(nodeCores, false);
       }
-      for (ExecutorService thread : new ExecutorService[] {loop, log, disk, child}) {
+      for (ExecutorService thread : new ExecutorService[] {loop, log, disk, store, child}) {
         assertThat(readPlacement(thread)).isEqualTo(unpinned);
       }
     }

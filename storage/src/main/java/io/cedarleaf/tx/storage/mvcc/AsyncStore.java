@@ -114,7 +114,7 @@ final class AsyncStore {
     backgroundTasks = new BackgroundTasks(environment);
     store = new BlobStore(base, backgroundTasks);
     garbageLocations = new GarbageLocations(base::getWriteBufferBytes);
-    pointWorkers = new WorkerGroup(backgroundTasks, POINT_WORKER_COUNT);
+    pointWorkers = WorkerGroup.createWithPriority(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
     flushWorker = new WorkerGroup(backgroundTasks, 1);
     collection =
@@ -336,7 +336,7 @@ final class AsyncStore {
         return;
       }
     }
-    backgroundTasks.submitTask(() -> writeBatches(batch));
+    backgroundTasks.submitPriorityTask(() -> writeBatches(batch));
   }
 
   private void writeBatches(Batch firstBatch) throws IOException {

@@ -24,6 +24,11 @@ public final class BackgroundTasks {
     environment.executeInBackground(() -> runTask(task));
   }
 
+  /** Like submitTask, on a thread that bulk work does not delay. For tasks that commits wait for. */
+  public void submitPriorityTask(Task task) {
+    environment.executeOnStoreThread(() -> runTask(task));
+  }
+
   /** Runs task on the calling thread, which must be a background thread. */
   public void runTask(Task task) {
     try {

@@ -24,6 +24,11 @@ public interface StorageEnvironment {
     executeInBackground(task);
   }
 
+  /** Like executeInBackground, for the store's writes and the reads that commits wait for. */
+  default void executeOnStoreThread(Runnable task) {
+    executeInBackground(task);
+  }
+
   /** Returns whether pools overwrite released memory, which exposes a view that outlives it. */
   default boolean poisonsMemory() {
     return false;

@@ -3,22 +3,32 @@ package io.cedarleaf.tx.storage.runtime;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts tasks in order on a bounded number of background threads. Thread-safe. */
 public final class WorkerGroup {
-  private final BackgroundTasks backgroundTasks;
+  private final Consumer<BackgroundTasks.Task> executor;
   private final Queue<BackgroundTasks.Task> waitingTasks = new ArrayDeque<>();
   private int idleWorkerCount;
 
   public WorkerGroup(BackgroundTasks backgroundTasks, int workerCount) {
-    this.backgroundTasks = backgroundTasks;
+    this(backgroundTasks::submitTask, workerCount);
+  }
+
+  private WorkerGroup(Consumer<BackgroundTasks.Task> executor, int workerCount) {
+    this.executor = executor;
     this.idleWorkerCount = workerCount;
+  }
+
+  /** See {@link BackgroundTasks#submitPriorityTask}. */
+  public static WorkerGroup createWithPriority(BackgroundTasks backgroundTasks, int workerCount) {
+    return new WorkerGroup(backgroundTasks::submitPriorityTask, workerCount);
   }
 
   public void submitTask(BackgroundTasks.Task task) {
     if (acquireWorkerOrEnqueue(task)) {
-      backgroundTasks.submitTask(() -> runTasks(task));
+      executor.accept(() -> runTasks(task));
     }
   }
 

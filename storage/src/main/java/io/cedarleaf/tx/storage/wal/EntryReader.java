@@ -34,7 +34,7 @@ final class EntryReader {
     this.index = index;
     this.environment = environment;
     this.writer = writer;
-    workers = new WorkerGroup(backgroundTasks, WORKER_COUNT);
+    workers = WorkerGroup.createWithPriority(backgroundTasks, WORKER_COUNT);
   }
 
   /** See {@link WriteAheadLog#readEntries}. */

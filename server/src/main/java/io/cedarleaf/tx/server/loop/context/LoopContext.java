@@ -240,6 +240,11 @@ public final class LoopContext implements StorageEnvironment {
   }
 
   @Override
+  public void executeOnStoreThread(Runnable task) {
+    environment.executeOnStoreThread(task);
+  }
+
+  @Override
   public void executeOnLogThread(Runnable task) {
     environment.executeOnLogThread(task);
   }

@@ -61,6 +61,11 @@ public interface LoopEnvironment {
   /** Runs a blocking storage task on a cached thread pool. Thread-safe. */
   void executeInBackground(Runnable task);
 
+  /** Like executeInBackground, for the store's writes and the reads that commits wait for. */
+  default void executeOnStoreThread(Runnable task) {
+    executeInBackground(task);
+  }
+
   /** Like executeInBackground, for the log's writes and syncs. task must not throw. */
   default void executeOnLogThread(Runnable task) {
     executeInBackground(task);

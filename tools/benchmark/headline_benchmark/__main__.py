@@ -151,6 +151,9 @@ class Benchmark:
         arguments = self.arguments
         generator = self.start_generator()
         start_time = math.floor(time.time()) + arguments.warm_up_seconds
+        # A node's first scrape loads and compiles code, which a monitored node has long done.
+        for node in self.nodes:
+            node.fetch_page("/metrics")
         phases: list[Phase] = []
         for index in range(arguments.phases):
             name = "all_up" if arguments.phases == 1 else f"all_up_{index + 1}"

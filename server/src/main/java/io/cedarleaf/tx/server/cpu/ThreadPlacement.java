@@ -12,10 +12,10 @@ record ThreadPlacement(BitSet cores, boolean isIdleClass) {
   private static final Pattern BACKGROUND_NAME = Pattern.compile("disk-|rocksdb|C[12] Compiler");
 
   /**
-   * Gives each loop one of the first nodeCores, and the log, store and client port threads the others.
-   * Background threads get the idle time of those others: on a loop's core, one could be preempted
-   * for hundreds of milliseconds while it holds a lock. The collector's threads keep all cores, because
-   * the loops wait for them.
+   * Gives each loop one of the first nodeCores, and the log, store and client port threads the
+   * others. Background threads get the idle time of those others: on a loop's core, one could be
+   * preempted for hundreds of milliseconds while it holds a lock. The collector's threads keep all
+   * cores, because the loops wait for them.
    */
   static ThreadPlacement choosePlacement(String threadName, BitSet nodeCores, int loopCount) {
     int[] coreIds = nodeCores.stream().toArray();

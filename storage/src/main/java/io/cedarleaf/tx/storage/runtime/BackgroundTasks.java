@@ -24,7 +24,9 @@ public final class BackgroundTasks {
     environment.executeInBackground(() -> runTask(task));
   }
 
-  /** Like submitTask, on a thread that bulk work does not delay. For tasks that commits wait for. */
+  /**
+   * Like submitTask, on a thread that bulk work does not delay. For tasks that commits wait for.
+   */
   public void submitPriorityTask(Task task) {
     environment.executeOnStoreThread(() -> runTask(task));
   }

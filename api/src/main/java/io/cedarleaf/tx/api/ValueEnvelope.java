@@ -127,7 +127,7 @@ public final class ValueEnvelope {
     int plainSize = getPlainSize(envelope, offset, length);
     Limits.checkLimit(
         "value size in bytes", Integer.toUnsignedLong(plainSize), Limits.MAX_VALUE_BYTES);
-    // mutation envelope-ratio: replace `MAX_RATIO` with `Integer.MAX_VALUE`
+    // mutation envelope-ratio: replace `(long) MAX_RATIO` with `(long) Integer.MAX_VALUE`
     if (plainSize < length - HEADER_BYTES || plainSize > (long) MAX_RATIO * length) {
       throw createInvalid(
           "an envelope of %d bytes names a plain size of %d; expected at least its payload's size, and a ratio of at most %d"

@@ -96,7 +96,7 @@ public final class Simulation {
       // Without a rebuild delay, every node counts as dead.
       config =
           config.withMoves(
-              /* spareCount= */ 0, MoveSettings.newBuilder().setRebuildDelayMillis(60_000).build());
+              /* spareCount= */ 0, MoveSettings.newBuilder().setRebuildDelayMillis(60_000).setBytesPerSecond(32 << 20).build());
     }
     cluster = new SimulatedCluster(config, random.nextLong());
     clusters.add(cluster);

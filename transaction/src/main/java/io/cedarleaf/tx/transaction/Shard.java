@@ -230,6 +230,7 @@ final class Shard implements GroupReplica {
    */
   private boolean checkSplitCount(TransactionMessage message, Responder responder) {
     int splitCount = state.splits.getSplitCount();
+    // mutation split-call-ownership: replace condition with `true`
     if (message.getSplitCount() == splitCount || !dependsOnSlots(message)) {
       return true;
     }

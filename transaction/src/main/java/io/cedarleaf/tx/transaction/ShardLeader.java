@@ -108,7 +108,9 @@ final class ShardLeader {
             < leadership.log.getLastLoss().getTerm();
     // With an earlier map, this leader would take the keys that have moved for its own.
     int splitCount = leadership.state.splits.getSplitCount();
+    // mutation split-leader-needs-map: delete statement
     needsFloor |= !leadership.context.shardMap.coversSplitCount(splitCount);
+    // mutation split-leader-learns-split: delete statement
     leadership.rpcClient.learnSplit(leadership.shard, splitCount);
     // mutation loss-wait-for-map: replace condition with `false`
     if (needsFloor) {
@@ -305,7 +307,8 @@ final class ShardLeader {
   void tick() {
     // mutation memory-leader-scratch: delete statement
     releaseScratchMemory();
-    if (serving) {
+    splitSource.repeatLostHandover();
+if (serving) {
       records.checkDeadlines();
       if (leadership.context.memory.isContended()) {
         // mutation memory-stalled-commits: delete statement

@@ -55,7 +55,7 @@ abstract class Scenario {
   static final ByteString OLD = ByteString.copyFromUtf8("old");
   static final ByteString NEW = ByteString.copyFromUtf8("new");
 
-  private static final TransactionOptions OPTIONS =
+  static final TransactionOptions OPTIONS =
       new TransactionOptions(Duration.ofSeconds(20), 16_384, 256 << 20, 8, 12);
 
   final TestCluster cluster = new TestCluster(OPTIONS, getBudgetBytes());

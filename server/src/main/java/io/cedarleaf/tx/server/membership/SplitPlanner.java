@@ -63,6 +63,7 @@ final class SplitPlanner {
             .formatted(nodeId);
       }
       long missingBytes = spaceTracker.computeMissingSplitBytes(nodeId, replicaCounts[nodeId]);
+      // mutation split-needs-space: replace condition with `false`
       if (missingBytes > 0) {
         return "node %d needs %d MiB more disk space to hold half of its data twice; add a node, enlarge the disk, or delete data"
             .formatted(nodeId, Math.ceilDiv(missingBytes, 1 << 20));

@@ -38,6 +38,7 @@ final class CopiedRows {
       } else if (row.hasLostLength()) {
         BlobStore.addLostValue(writes, key, GroupExport.getLostChecksum(row));
       } else if (GroupKeys.isGarbageList(table, key)) {
+        // mutation split-copy-garbage-group: replace `unsafeWrap(keys.adoptKey(each))` with `each`
         writes.addPut(
             table,
             key,
@@ -46,6 +47,7 @@ final class CopiedRows {
       } else {
         writes.addPut(table, key, row.getValue());
       }
+      // mutation split-copy-final-record-filter: delete statement
       if (table == Table.FINAL_RECORDS && !row.getIsDeleted()) {
         ByteBuffer id = ByteBuffer.wrap(key).position(Integer.BYTES);
         filter.addId(id.getLong(), id.getLong());

@@ -72,6 +72,7 @@ final class MovedRowDeleter {
         snapshot,
         STEP_BYTES,
         (table, key, _) -> {
+          // mutation split-delete-moved-rows: delete statement
           if (!SlotView.includesRow(ownedSlots, table, key)) {
             deletes.addDelete(table, key);
           }

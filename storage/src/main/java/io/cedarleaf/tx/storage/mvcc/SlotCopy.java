@@ -55,12 +55,14 @@ final class SlotCopy implements SplitStore.RowCopy {
     this.store = store;
     this.slots = slots;
     this.scan = new RowScan(keys);
+    // mutation split-copy-changed-rows: delete statement
     store.addWriteListener(writeListener);
   }
 
   @Override
   public void readChunk(int maxBytes, int scanBytes, Consumer<SplitStore.Chunk> callback) {
     // The snapshot must have exactly the writes that the listener has seen.
+    // mutation split-copy-unsubmitted-writes: delete statement
     store.submitBatch();
     List<ChangedRow> changes = newChanges;
     newChanges = new ArrayList<>();
@@ -128,6 +130,7 @@ final class SlotCopy implements SplitStore.RowCopy {
       if (Arrays.equals(cursor.seek(key), key)) {
         remainingBytes -= addRow(chunk, change.table, key, cursor);
       } else {
+        // mutation split-copy-deleted-rows: delete statement
         CopiedRows.addDeletion(chunk, change.table, key);
       }
     }

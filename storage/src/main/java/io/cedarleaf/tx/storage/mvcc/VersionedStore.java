@@ -690,6 +690,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void applyCopiedRows(ByteString rows) {
+    // mutation split-copy-invalidates-heads: delete statement
     invalidateHeads();
     expiries.resetMinExpiresAt();
     CopiedRows.writeRows(rows, keys, store.openWrites(), filter);
@@ -698,6 +699,7 @@ final class VersionedStore implements ReplicaStore {
 
   /** Each replica deletes the moved rows at its own pace, so no result may depend on them. */
   private <T> Query<T> selectOwnedRows(Query<T> query) {
+    // mutation split-skip-moved-rows: replace `ownedSlots` with `SlotSet.ALL`
     SlotSet slots = ownedSlots;
     return view -> query.run(SlotView.filterView(view, slots));
   }

@@ -20,6 +20,7 @@ record MaintenanceRouter(ShardRpcClient rpcClient) {
   static void checkShard(MaintenanceRequest request, ShardMap shardMap) {
     int shardCount = request.getShardCount();
     // Such a client may have counted the shards before the split or after it.
+    // mutation split-maintenance-needs-count: delete statement
     if (shardCount == 0 && shardMap.getShardCount() != shardMap.getInitialShardCount()) {
       throw InvalidRequestException.createInvalid(
           "the cluster's shards have been split, so shard_count must be set; use the commands of release 0.8.0 or later");
@@ -42,6 +43,8 @@ record MaintenanceRouter(ShardRpcClient rpcClient) {
   void startRequest(ClientRequest client) {
     MaintenanceRequest request = client.getMessage().getMaintenance();
     ShardMap shardMap = client.shardMap;
+    // mutation split-maintenance-all-owners: replace statement with `List<Integer> shards =
+    // List.of(client.shards[0]);`
     List<Integer> shards =
         shardMap.listShardsOfSlots(getShardCount(request, shardMap), request.getShard());
     List<Response> responses = new ArrayList<>();

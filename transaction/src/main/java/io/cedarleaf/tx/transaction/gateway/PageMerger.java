@@ -50,6 +50,7 @@ final class PageMerger {
       Function<BackupPage, List<T>> itemGetter,
       Function<T, ByteString> encoder,
       ByteString end) {
+    // mutation split-page-lowest-cursor: replace `end.isEmpty()` with `true`
     return pages.stream()
         .flatMap(page -> itemGetter.apply(page).stream())
         .filter(item -> end.isEmpty() || ORDER.compare(encoder.apply(item), end) < 0)

@@ -164,6 +164,7 @@ public final class Maintainer {
   /** A parent also serves the slots of its pending shards, which are pinned and released alone. */
   private TransactionId createPinKey(TransactionId pinId, SlotSet slots) {
     int offset = slots.remainder() / leadership.context.shardMap.getInitialShardCount();
+    // mutation split-pin-per-slots: delete `+ offset`
     return TransactionIds.createId(pinId.getHigh(), pinId.getLow() + offset);
   }
 
@@ -270,6 +271,7 @@ public final class Maintainer {
   }
 
   private BackupPage selectSlots(BackupPage page, SlotSet slots) {
+    // mutation split-page-requested-slots: replace condition with `true`
     if (slots.modulus() <= leadership.state.splits.getSlots().modulus()) {
       return page;
     }

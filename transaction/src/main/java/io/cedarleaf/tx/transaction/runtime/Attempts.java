@@ -22,6 +22,7 @@ public final class Attempts {
   /** Returns a positive number if the first attempt is later, and 0 if both are the same. */
   public static int compareAttempts(long term, long sequence, long otherTerm, long otherSequence) {
     // The terms of a new shard start again.
+    // mutation split-attempt-order: delete statement
     if (getSplitCount(sequence) != getSplitCount(otherSequence)) {
       return Long.compare(sequence, otherSequence);
     }

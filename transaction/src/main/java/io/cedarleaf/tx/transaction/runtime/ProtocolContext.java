@@ -95,6 +95,8 @@ final class ProtocolContext {
 
   /** Returns the shard that has made an attempt. Only it can settle that, even after a split. */
   public int getCoordinatorShard(long idHigh, long idLow, long attemptSequence) {
+    // mutation split-intent-coordinator: replace statement with `return
+    // shardMap.getHomeShard(idHigh, idLow);`
     return shardMap.getShardOfSlot(
         Sharding.getSlot(idHigh, idLow), Attempts.getSplitCount(attemptSequence));
   }

@@ -34,7 +34,10 @@ public interface ReplicatedLog {
   /** Writes the state rows as of the applied index. Not while an entry is being applied. */
   void writeCheckpoint();
 
-  /** Returns whether a key of this replica has a lost value, which a peer may still have. */
+  /** Returns whether this leader has compared the voters since its shard's split began. */
+default boolean isComparedForSplit() { return true; }
+
+/** Returns whether a key of this replica has a lost value, which a peer may still have. */
   default boolean hasLostValues() {
     return false;
   }

@@ -33,7 +33,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SplitSource {
   private static final int MAX_CHUNK_BYTES = 512 << 10;
-  private static final int MIN_SCAN_BYTES = 4 << 10;
+  
+
+/** The scan's share of a chunk begins with this size, and grows by it with each chunk. */
+private static final int SCAN_INCREMENT_BYTES = 4 << 10;
+
+
   private static final int MAX_FINAL_CHUNK_BYTES = 8 << 20;
   private static final long MAX_STAGING_BYTES = 16 << 20;
   private static final long POLL_INTERVAL_MILLIS = 100;
@@ -89,6 +94,7 @@ public final class SplitSource {
 
   /** Every leader repeats the activation, until one has recorded that it succeeded. */
   public void activateNewShard() {
+    // mutation split-repeat-activation: replace condition with `false`
     if (table.getState().hasHandover()) {
       int newShard = leadership.shard + table.getSlots().modulus() / 2;
       callShard(
@@ -104,7 +110,20 @@ public final class SplitSource {
     }
   }
 
-  /** Must be called in each tick of a serving leader, and may be called at the end of a turn. */
+  /**
+ * Hands the slots over at once if the new shard is known to serve them. Either this leader is
+ * deposed, or a recovery has lost the first handover.
+ */
+public void repeatLostHandover() {
+// mutation split-lost-handover: replace condition with `false`
+if (context.shardMap.getSplitCount(leadership.shard) > table.getSplitCount()) {
+leadership.proposals.propose(Command.newBuilder().setSplit(SplitCommand.newBuilder().setHandOver(position)), _ -> {});
+leadership.proposals.setHeld(false);
+leadership.proposals.closeQueue();
+}
+}
+
+/** Must be called in each tick of a serving leader, and may be called at the end of a turn. */
   public void advanceSplit() {
     if (!context.map.hasSplit() || leadership.proposals.isClosed()) {
       return;
@@ -169,6 +188,9 @@ public final class SplitSource {
   }
 
   private boolean canDrain() {
+// Otherwise a wrong row of this replica would become that of all three.
+// mutation split-compare-parent: delete statement
+if (!leadership.log.isComparedForSplit()) { return false; }
     ShardState state = leadership.state;
     return context.hasPassed(nextDrainNanos)
         && state.openRecords.getMemoryBytes() + state.stagedIntents.getMemoryBytes()
@@ -180,7 +202,7 @@ public final class SplitSource {
     isBusy = true;
     long startNanos = context.getNowNanos();
     int scanBytes =
-        Math.clamp(context.options.batchKeyCount() * 512L, MIN_SCAN_BYTES, MAX_CHUNK_BYTES);
+        (int) Math.min((position.getChunkCount() + 1) * SCAN_INCREMENT_BYTES, MAX_CHUNK_BYTES);
     requireNonNull(copy)
         .readChunk(
             MAX_CHUNK_BYTES,
@@ -210,8 +232,10 @@ public final class SplitSource {
       List<Intent> intents = validator.claims.findOldIntents(0);
       intents.forEach(
           intent -> validator.settler.settleForWriter(intent, /* writerIsOlder= */ true));
+      // mutation split-drain-intents: delete `intents.isEmpty() &&`
       if (intents.isEmpty() && !isBusy) {
         phase = Phase.FROZEN;
+        // mutation split-freeze-proposals: delete statement
         leadership.proposals.setHeld(true);
       }
     }
@@ -222,6 +246,7 @@ public final class SplitSource {
 
   private void copyFinalChunk() {
     isBusy = true;
+    // mutation split-final-checkpoint: delete statement
     leadership.log.writeCheckpoint();
     leadership.store.loadStateRows(
         row -> Optional.of(row).filter(ShardState::isInherited),
@@ -237,6 +262,7 @@ public final class SplitSource {
 
   /** No other freeze begins while a chunk is unanswered, so the answer is for the present one. */
   private void finishFreeze() {
+    // mutation split-cancelled-freeze: replace condition with `false`
     if (phase != Phase.FROZEN) {
       return;
     }
@@ -288,7 +314,8 @@ public final class SplitSource {
             callback.accept(state);
             return;
           }
-          if (isHandingOver()) {
+          if (!state.getIsPending()) { leadership.rpcClient.learnSplit(leadership.shard, state.getSplitCount()); }
+if (isHandingOver()) {
             cancelHandover();
           }
           closeCopy();

@@ -80,6 +80,7 @@ public final class ChangeDecoder {
   }
 
   private boolean includesSlot(int slot) {
+    // mutation split-feed-owned-slots: delete `&& ownedSlots.containsSlot(slot)`
     return part.containsSlot(slot) && ownedSlots.containsSlot(slot);
   }
 

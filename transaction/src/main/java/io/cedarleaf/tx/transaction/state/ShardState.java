@@ -242,6 +242,7 @@ public final class ShardState {
     // mutation condition-registration: replace `Math.min(horizon, conditionSnapshot)` with
     // `horizon`
     tombstoneHorizon = Math.max(tombstoneHorizon, Math.min(horizon, conditionSnapshot));
+    // mutation split-collect-after-checkpoint: replace condition with `true`
     if (!splits.mayReplayCopy()) {
       store.collectGarbage(horizon, tombstoneHorizon);
     }

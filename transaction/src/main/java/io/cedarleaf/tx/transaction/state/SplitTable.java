@@ -86,7 +86,9 @@ public final class SplitTable {
 
   /** A deposed parent leader must not discard the copy that its successor hands over. */
   private void beginCopy(CopyPosition position) {
+    // mutation split-newest-copy: replace `> 0` with `!= 0`
     if (isPending() && COPY_ORDER.compare(position, state.getPosition()) > 0) {
+      // mutation split-clear-earlier-copy: replace `true` with `false`
       state = initialState.toBuilder().setPosition(position).setIsClearing(true).build();
     }
   }
@@ -102,6 +104,7 @@ public final class SplitTable {
   private void applyChunk(CopyChunk chunk) {
     CopyPosition position = state.getPosition();
     // A delayed copy of an earlier chunk would bring back replaced rows.
+    // mutation split-chunk-order: replace condition with `!state.getIsClearing() && isPending()`
     if (!state.getIsClearing()
         && isPending()
         && chunk
@@ -123,6 +126,7 @@ public final class SplitTable {
               .map(row -> new StateRow(row.getTable(), row.getKey(), row.getValue()))
               .toList();
       state = initialState.toBuilder().setIsPending(false).build();
+      // mutation split-adopt-state: delete statement
       listener.adoptStateRows(rows);
       listener.retainSlots(getSlots());
     }
@@ -132,6 +136,7 @@ public final class SplitTable {
     state =
         SplitState.newBuilder().setSplitCount(getSplitCount() + 1).setHandover(position).build();
     store.setOwnedSlots(getSlots());
+    // mutation split-parent-drops-state: delete statement
     listener.retainSlots(getSlots());
   }
 

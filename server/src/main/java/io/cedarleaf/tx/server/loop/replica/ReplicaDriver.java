@@ -274,6 +274,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   @Override
+public boolean isComparedForSplit() { return comparison.splitCheckedTerm == getTerm() && comparison.splitShardCount == context.getShardMap().getShardCount(); }
+
+@Override
   public boolean hasLostValues() {
     return !store.getLostValues().getKeys().isEmpty();
   }

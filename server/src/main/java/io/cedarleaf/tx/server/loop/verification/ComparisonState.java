@@ -54,7 +54,13 @@ public final class ComparisonState {
   public PromotionCheck promotionCheck =
       new PromotionCheck(/* term= */ -1, /* moveEpoch= */ -1, /* nowNanos= */ 0);
 
-  private final LoopContext context;
+  /** The shard count of the split for which promotionCheck was last started, or 0. */
+public int splitShardCount;
+
+/** The term in which that check has ended, or -1. */
+public long splitCheckedTerm = -1;
+
+private final LoopContext context;
 
   /** The end of the last complete pass, or else the start of this replica. */
   private long passEndNanos;

@@ -1,0 +1,293 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.Change;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.FeedPage;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.PageRequest;
+import io.cedarleaf.tx.api.proto.PinRequest;
+import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.proto.DataLoss;
+import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.SplitCommand;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SplitHandoverTest extends SplitScenario {
+  private final TransactionId movedId = createId(MOVED_KEY);
+
+  @Test
+  @DetectsMutation(name = "split-repeat-activation", rule = "The parent's leader activates the new shard.")
+
+  void keepsVersionsSnapshotsAndOutcomes() {
+    long first = startCommit(movedId, put(MOVED_KEY, OLD, ANY), add(KEPT_KEY, 1)).awaitCommit();
+    long snapshot = takeSnapshot();
+    long second = commit(HOME, put(MOVED_KEY, NEW, ANY));
+    splitShard();
+
+    assertThat(startCommit(movedId, put(MOVED_KEY, OLD, ANY), add(KEPT_KEY, 1)).awaitCommit()).isEqualTo(first);
+    assertThat(read(KEPT_KEY).getCounter()).isEqualTo(1);
+    assertThat(readAt(snapshot, MOVED_KEY).getValue()).isEqualTo(OLD);
+    startCommit(HOME, put(MOVED_KEY, OLD, Versions.ofTimestamp(first))).awaitConflict();
+    commit(HOME, put(MOVED_KEY, OLD, Versions.ofTimestamp(second)));
+  }
+
+  @Test
+  @DetectsMutation(name = "split-adopt-state", rule = "A new shard starts with its parent's state.")
+@DetectsMutation(name = "split-parent-drops-state", rule = "A parent drops the OPEN records of moved IDs.")
+@DetectsMutation(name = "split-final-checkpoint", rule = "The last chunk has the state after the last entry.")
+
+  void commitsStepsThatWereStagedDuringTheDrain() {
+    Filter resolutions = holdIntentOnMovedKey();
+    startSplit();
+    waitUntil("the parent settles its intents", () -> resolutions.getMessageCount() > 1);
+    Step step = add(MOVED_KEY, 2);
+    Response staged = submit(Request.newBuilder().setStage(Steps.createStageRequest(0, List.of(step)).setId(movedId))).awaitResponse();
+    resolutions.release();
+    finishSplit();
+
+    assertThat(participant.getLeader().getStatus().getOpenTransactionCount()).isZero();
+    startCommit(movedId, Steps.staged(staged.getDigest())).awaitCommit();
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(3);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-drain-intents", rule = "No validated intent moves.")
+
+  void waitsForTheIntentsOfTheParent() {
+    Filter resolutions = holdIntentOnMovedKey();
+    startSplit();
+    cluster.advanceMillis(1_000);
+    resolutions.release();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+    assertThat(cluster.getEventCount(Event.SPLIT_HANDOVER_CANCELLED)).isPositive();
+  }
+
+  @Test
+  @DetectsMutation(name = "split-freeze-proposals", rule = "A frozen parent proposes nothing but the handover.")
+
+  void repeatsCommitThatArrivesDuringTheFreeze() {
+    Filter finalChunk = startSplitAndHoldFinalChunk();
+    PendingResponse write = startCommit(movedId, add(MOVED_KEY, 1));
+    finalChunk.release();
+    write.awaitCommit();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-cancelled-freeze", rule = "The late answer to a cancelled freeze causes no handover.")
+
+  void resumesIfTheNewShardIsSilent() {
+    Filter finalChunk = startSplitAndHoldFinalChunk();
+    startCommit(movedId, add(MOVED_KEY, 1)).awaitCommit();
+    finalChunk.release();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-call-ownership", rule = "A shard rejects a call that was routed before its split.")
+
+  void reroutesTheCallsOfNodesWithAnOldMap() {
+    startSplit();
+    waitForActivation();
+    commit(HOME, add(MOVED_KEY, 1), add(KEPT_KEY, 1));
+    startCommit(movedId, add(MOVED_KEY, 1)).awaitCommit();
+    commit(OTHER, add(MOVED_KEY, 1));
+    assertThat(startRead(KEPT_KEY, MOVED_KEY).awaitRead().getRecordsList()).extracting(KeyRecord::getCounter).containsExactly(1L, 3L);
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(3);
+  }
+
+  @Test
+  void reroutesStagingRequest() {
+    startSplit();
+    waitForActivation();
+    startCommit(id, stage(0, add(MOVED_KEY, 1)), stage(1, add(KEPT_KEY, 1))).awaitCommit();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-intent-coordinator", rule = "Only the shard that made an attempt settles its intents.")
+
+  void parentSettlesItsAttemptsForMovedIds() {
+    holdResolutions(OTHER);
+    Filter queries = network.hold(isCall(MessageType.SETTLE, PARTICIPANT));
+    startCommit(movedId, add(OTHER_KEY, 1)).awaitCommit();
+    splitShard();
+    queries.remove();
+    cluster.getGroup(OTHER).replaceLeader();
+
+    assertThat(read(OTHER_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-attempt-order", rule = "A new shard's attempt replaces that of its parent, whatever their terms.")
+
+  void attemptOfNewShardReplacesThatOfParent() {
+    participant.replaceLeader();
+    network.hold(isCall(MessageType.SETTLE, PARTICIPANT));
+    Filter replies = holdValidatedReplies(OTHER);
+    PendingResponse write = startCommit(movedId, add(OTHER_KEY, 1));
+    splitShard();
+    replies.remove();
+
+    write.awaitCommit();
+    assertThat(read(OTHER_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-leader-learns-split", rule = "A leader routes by its own split, which its map may lack.")
+
+  void successorSendsMovedKeysToTheNewShard() {
+    startSplit();
+    waitForActivation();
+    participant.replaceLeader();
+    startCommit(createId(KEPT_KEY), add(MOVED_KEY, 1)).awaitCommit();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-leader-needs-map", rule = "A leader serves only once its map lists the new shard.")
+
+  void successorWaitsForTheMapOfItsSplit() {
+    startSplit(participant.replicas.get(1).node);
+    waitForActivation();
+    participant.replaceLeader();
+    PendingResponse write = startCommit(createId(KEPT_KEY), add(MOVED_KEY, 1));
+    cluster.advanceMillis(500);
+    finishSplit();
+
+    write.awaitCommit();
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-newest-copy", rule = "The copy of a deposed parent leader replaces no later one.")
+
+  void ignoresCopyOfDeposedLeader() {
+    commit(HOME, add(MOVED_KEY, 1));
+    Filter oldCalls = network.hold(isFrom(participant.getLeader()).and(isCall(Call.BodyCase.SPLIT, NEW_SHARD + 1)));
+    Filter activations = holdCommands(SplitCommand::hasActivate);
+    startSplit();
+    waitForMessage(oldCalls);
+    participant.replaceLeader();
+    waitForMessage(activations);
+    oldCalls.release();
+    activations.release();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-chunk-order", rule = "A new shard applies only the next chunk.")
+
+  void ignoresRepeatedChunk() {
+    commit(HOME, add(MOVED_KEY, 1));
+    Filter copies = network.duplicate(envelope -> envelope.message().getCall().getSplit().getChunk().getPosition().getChunkCount() == 1);
+    Filter activations = holdCommands(SplitCommand::hasActivate);
+    startSplit();
+    waitForMessage(activations);
+    copies.release();
+    activations.release();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-clear-earlier-copy", rule = "A new copy begins without the rows of an abandoned one.")
+
+  void deletedKeyDoesNotReturnFromAbandonedCopy() {
+    commit(HOME, put(MOVED_KEY, OLD, ANY));
+    Filter finalChunk = startSplitAndHoldFinalChunk();
+    commit(HOME, delete(MOVED_KEY, ANY));
+    cluster.advanceMillis(OPTIONS.snapshotLifetime().toMillis() + 5_000);
+    finalChunk.remove();
+    participant.replaceLeader();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  void successorActivatesTheNewShard() {
+    commit(HOME, add(MOVED_KEY, 1));
+    Filter finalChunk = startSplitAndHoldFinalChunk();
+    participant.holdCommits();
+    finalChunk.release();
+    participant.replaceLeaderKeepingEntries();
+    finishSplit();
+
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(1);
+    assertThat(cluster.getEventCount(Event.SPLIT_COPY_STARTED)).isEqualTo(1);
+  }
+
+  @Test
+  @DetectsMutation(name = "split-lost-handover", rule = "A parent that has lost its handover repeats it.")
+
+  void parentServesAfterItHasLostTheHandover() {
+    participant.detachFollowers();
+    splitShard();
+    commit(HOME, add(MOVED_KEY, 1));
+    participant.recoverWithLoss(DataLoss.newBuilder());
+    cluster.publishLoss(PARTICIPANT);
+
+    startCommit(createId(KEPT_KEY), add(MOVED_KEY, 1), add(KEPT_KEY, 1)).awaitCommit();
+    assertThat(read(MOVED_KEY).getCounter()).isEqualTo(2);
+  }
+
+  /** Leaves a committed add of 1 unresolved. The filter holds its resolution and every query. */
+  private Filter holdIntentOnMovedKey() {
+    Filter filter = network.hold(isCall(MessageType.RESOLVE, PARTICIPANT).or(isCall(MessageType.SETTLE, HOME)));
+    commit(HOME, add(MOVED_KEY, 1));
+    return filter;
+  }
+}

@@ -96,7 +96,11 @@ public final class Simulation {
       // Without a rebuild delay, every node counts as dead.
       config =
           config.withMoves(
-              /* spareCount= */ 0, MoveSettings.newBuilder().setRebuildDelayMillis(60_000).setBytesPerSecond(32 << 20).build());
+              /* spareCount= */ 0,
+              MoveSettings.newBuilder()
+                  .setRebuildDelayMillis(60_000)
+                  .setBytesPerSecond(32 << 20)
+                  .build());
     }
     cluster = new SimulatedCluster(config, random.nextLong());
     clusters.add(cluster);
@@ -322,15 +326,20 @@ public final class Simulation {
       upgradeFaults.stopFaults();
     }
     budget.getExceededGroups().forEach(group -> new RefusalMonitor(cluster, group).pollGroup());
+    if (splitWorkload != null) {
+      splitWorkload.stopExcessiveLoad(workload::stop);
+    }
     if (withMoves) {
       membershipFaults.finishFaults(workload::stop);
     }
-    if (splitWorkload != null) {
-      splitWorkload.finishSplits(workload::stop);
-    }
+
     cluster.waitUntilReady();
     if (withUpgrades) {
       upgradeFaults.finishUpgrade();
+    }
+    if (splitWorkload != null) {
+      splitWorkload.waitForSplits();
+      cluster.waitUntilReady();
     }
     cluster.runFor(faultGap);
     workload.stop();

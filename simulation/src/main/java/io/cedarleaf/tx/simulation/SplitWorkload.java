@@ -21,6 +21,9 @@ final class SplitWorkload {
   private static final Duration MAX_FAULT_EXTENSION = Duration.ofSeconds(12);
   private static final int RESEND_COUNT = 20;
 
+  /** A store with a smaller backlog applies less than the load writes to four times the shards. */
+  private static final int MIN_LOADED_BACKLOG_BYTES = 1_000;
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final SimulatedOperator operator;
@@ -41,10 +44,16 @@ final class SplitWorkload {
     cluster.countEvent(isFinished() ? "splits_ended_during_faults" : "splits_outlasted_faults");
   }
 
-  void finishSplits(Runnable stopLoad) {
-    if (!isFinished()) {
+  /** Call it when the faults have ended. */
+  void stopExcessiveLoad(Runnable stopLoad) {
+    if (cluster.getConfig().options().maxStoreBacklogBytes() < MIN_LOADED_BACKLOG_BYTES) {
+      stopLoad.run();
+    } else if (!isFinished()) {
       MembershipFaults.stopExcessiveLoad(cluster, stopLoad);
     }
+  }
+
+  void waitForSplits() {
     cluster.waitUntil("both splits have ended", this::isFinished);
   }
 

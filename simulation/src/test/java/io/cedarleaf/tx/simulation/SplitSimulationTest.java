@@ -9,7 +9,9 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +21,17 @@ import org.junit.jupiter.api.Test;
 class SplitSimulationTest {
   private static final ByteString VALUE = ByteString.copyFromUtf8("right");
 
-  private final SimulatedCluster cluster = new SimulatedCluster(
-      ClusterConfig.create(/* nodeCount= */ 3, /* shardCount= */ 1).withMoves(/* spareCount= */ 1, MoveSettings.newBuilder().setRebuildDelayMillis(300_000).setMaxMoveCount(4).setBytesPerSecond(32 << 20).build()), 1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          ClusterConfig.create(/* nodeCount= */ 3, /* shardCount= */ 1)
+              .withMoves(
+                  /* spareCount= */ 1,
+                  MoveSettings.newBuilder()
+                      .setRebuildDelayMillis(300_000)
+                      .setMaxMoveCount(4)
+                      .setBytesPerSecond(32 << 20)
+                      .build()),
+          1);
   private final SimulatedOperator operator = new SimulatedOperator(cluster);
   private final CedartxClient client = cluster.createClient();
 
@@ -29,17 +40,27 @@ class SplitSimulationTest {
     List<Key> keys = IntStream.range(0, 4).mapToObj(shard -> createKey(4, shard)).toList();
     keys.forEach(this::putValue);
     splitShards(2);
-    splitShards(4); splitShards(8);
+    splitShards(4);
+    splitShards(8);
     operator.joinSpareNodes();
     operator.waitUntilSettled();
 
-    cluster.waitUntil("each node leads a shard", () -> IntStream.range(0, 8).map(shard -> cluster.waitForLeader(cluster.getShardMap().getGroup(shard))).distinct().count() == 4);
-    assertThat(cluster.waitFor(client.read(keys)).getRecordsList()).allMatch(record -> record.getValue().equals(VALUE));
+    cluster.waitUntil(
+        "each node leads a shard",
+        () ->
+            IntStream.range(0, 8)
+                    .map(shard -> cluster.waitForLeader(cluster.getShardMap().getGroup(shard)))
+                    .distinct()
+                    .count()
+                == 4);
+    assertThat(cluster.waitFor(client.read(keys)).getRecordsList())
+        .allMatch(record -> record.getValue().equals(VALUE));
   }
 
   @Test
-  @DetectsMutation(name = "split-compare-parent", rule = "A parent's voters agree before its leader's rows are handed over.")
-
+  @DetectsMutation(
+      name = "split-compare-parent",
+      rule = "A parent's voters agree before its leader's rows are handed over.")
   void wrongRowOfLeaderDoesNotReachTheNewShard() {
     Key key = createKey(2, 1);
     putValue(key);
@@ -47,20 +68,40 @@ class SplitSimulationTest {
     StoredRows.overwriteRow(cluster.getNode(0), /* rowIndex= */ 0, "wrong");
     cluster.waitUntilReady();
     cluster.moveLeader(/* group= */ 0, /* nodeId= */ 0);
+    Request.Builder read = Request.newBuilder();
+    read.getReadBuilder().addKeys(key);
+    assertThat(
+            cluster
+                .waitFor(cluster.sendRequest(0, read.build()))
+                .getReadResult()
+                .getRecords(0)
+                .getValue()
+                .toStringUtf8())
+        .isEqualTo("wrong");
+    MessageRule comparisons =
+        cluster.getNetwork().dropMessages(Envelope.matching(ComparisonMessage.class, _ -> true));
+    cluster.getEvents().schedule(Duration.ofSeconds(5), comparisons::stop);
     splitShards(2);
 
-    assertThat(cluster.waitFor(client.read(List.of(key))).getRecords(0).getValue()).isEqualTo(VALUE);
+    assertThat(cluster.waitFor(client.read(List.of(key))).getRecords(0).getValue())
+        .isEqualTo(VALUE);
   }
 
-  private static Key createKey(int shardCount, int shard) { return Steps.key(ShardMap.createInitial(shardCount).findPartition("p", shard), ""); }
+  private static Key createKey(int shardCount, int shard) {
+    return Steps.key(ShardMap.createInitial(shardCount).findPartition("p", shard), "");
+  }
 
   private void putValue(Key key) {
     cluster.waitUntilReady();
-    cluster.waitFor(client.commit(client.generateId(key.getPartition()), List.of(Steps.put(key, VALUE, Versions.ANY))));
+    cluster.waitFor(
+        client.commit(
+            client.generateId(key.getPartition()), List.of(Steps.put(key, VALUE, Versions.ANY))));
   }
 
   private void splitShards(int shardCount) {
     operator.runCommand(MembershipCommand.newBuilder().setSplitShardCount(shardCount));
-    cluster.waitUntil("the split has ended", () -> cluster.getMap().getShardsCount() == shardCount && !cluster.getMap().hasSplit());
+    cluster.waitUntil(
+        "the split has ended",
+        () -> cluster.getMap().getShardsCount() == shardCount && !cluster.getMap().hasSplit());
   }
 }

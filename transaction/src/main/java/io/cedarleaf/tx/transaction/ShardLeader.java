@@ -308,7 +308,7 @@ final class ShardLeader {
     // mutation memory-leader-scratch: delete statement
     releaseScratchMemory();
     splitSource.repeatLostHandover();
-if (serving) {
+    if (serving) {
       records.checkDeadlines();
       if (leadership.context.memory.isContended()) {
         // mutation memory-stalled-commits: delete statement

@@ -8,60 +8,41 @@ import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
-import io.cedarleaf.tx.api.ItemRange;
-import io.cedarleaf.tx.api.proto.BackupPage;
-import io.cedarleaf.tx.api.proto.Change;
-import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.CreateFeedRequest;
-import io.cedarleaf.tx.api.proto.FeedPage;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
-import io.cedarleaf.tx.api.proto.PageRequest;
-import io.cedarleaf.tx.api.proto.PinRequest;
-import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.SplitCommand;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SplitHandoverTest extends SplitScenario {
   private final TransactionId movedId = createId(MOVED_KEY);
 
   @Test
-  @DetectsMutation(name = "split-repeat-activation", rule = "The parent's leader activates the new shard.")
-
+  @DetectsMutation(
+      name = "split-repeat-activation",
+      rule = "The parent's leader activates the new shard.")
   void keepsVersionsSnapshotsAndOutcomes() {
     long first = startCommit(movedId, put(MOVED_KEY, OLD, ANY), add(KEPT_KEY, 1)).awaitCommit();
     long snapshot = takeSnapshot();
     long second = commit(HOME, put(MOVED_KEY, NEW, ANY));
     splitShard();
 
-    assertThat(startCommit(movedId, put(MOVED_KEY, OLD, ANY), add(KEPT_KEY, 1)).awaitCommit()).isEqualTo(first);
+    assertThat(startCommit(movedId, put(MOVED_KEY, OLD, ANY), add(KEPT_KEY, 1)).awaitCommit())
+        .isEqualTo(first);
     assertThat(read(KEPT_KEY).getCounter()).isEqualTo(1);
     assertThat(readAt(snapshot, MOVED_KEY).getValue()).isEqualTo(OLD);
     startCommit(HOME, put(MOVED_KEY, OLD, Versions.ofTimestamp(first))).awaitConflict();
@@ -70,15 +51,22 @@ class SplitHandoverTest extends SplitScenario {
 
   @Test
   @DetectsMutation(name = "split-adopt-state", rule = "A new shard starts with its parent's state.")
-@DetectsMutation(name = "split-parent-drops-state", rule = "A parent drops the OPEN records of moved IDs.")
-@DetectsMutation(name = "split-final-checkpoint", rule = "The last chunk has the state after the last entry.")
-
+  @DetectsMutation(
+      name = "split-parent-drops-state",
+      rule = "A parent drops the OPEN records of moved IDs.")
+  @DetectsMutation(
+      name = "split-final-checkpoint",
+      rule = "The last chunk has the state after the last entry.")
   void commitsStepsThatWereStagedDuringTheDrain() {
     Filter resolutions = holdIntentOnMovedKey();
     startSplit();
     waitUntil("the parent settles its intents", () -> resolutions.getMessageCount() > 1);
     Step step = add(MOVED_KEY, 2);
-    Response staged = submit(Request.newBuilder().setStage(Steps.createStageRequest(0, List.of(step)).setId(movedId))).awaitResponse();
+    Response staged =
+        submit(
+                Request.newBuilder()
+                    .setStage(Steps.createStageRequest(0, List.of(step)).setId(movedId)))
+            .awaitResponse();
     resolutions.release();
     finishSplit();
 
@@ -89,7 +77,6 @@ class SplitHandoverTest extends SplitScenario {
 
   @Test
   @DetectsMutation(name = "split-drain-intents", rule = "No validated intent moves.")
-
   void waitsForTheIntentsOfTheParent() {
     Filter resolutions = holdIntentOnMovedKey();
     startSplit();
@@ -102,8 +89,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-freeze-proposals", rule = "A frozen parent proposes nothing but the handover.")
-
+  @DetectsMutation(
+      name = "split-freeze-proposals",
+      rule = "A frozen parent proposes nothing but the handover.")
   void repeatsCommitThatArrivesDuringTheFreeze() {
     Filter finalChunk = startSplitAndHoldFinalChunk();
     PendingResponse write = startCommit(movedId, add(MOVED_KEY, 1));
@@ -115,8 +103,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-cancelled-freeze", rule = "The late answer to a cancelled freeze causes no handover.")
-
+  @DetectsMutation(
+      name = "split-cancelled-freeze",
+      rule = "The late answer to a cancelled freeze causes no handover.")
   void resumesIfTheNewShardIsSilent() {
     Filter finalChunk = startSplitAndHoldFinalChunk();
     startCommit(movedId, add(MOVED_KEY, 1)).awaitCommit();
@@ -127,15 +116,18 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-call-ownership", rule = "A shard rejects a call that was routed before its split.")
-
+  @DetectsMutation(
+      name = "split-call-ownership",
+      rule = "A shard rejects a call that was routed before its split.")
   void reroutesTheCallsOfNodesWithAnOldMap() {
     startSplit();
     waitForActivation();
     commit(HOME, add(MOVED_KEY, 1), add(KEPT_KEY, 1));
     startCommit(movedId, add(MOVED_KEY, 1)).awaitCommit();
     commit(OTHER, add(MOVED_KEY, 1));
-    assertThat(startRead(KEPT_KEY, MOVED_KEY).awaitRead().getRecordsList()).extracting(KeyRecord::getCounter).containsExactly(1L, 3L);
+    assertThat(startRead(KEPT_KEY, MOVED_KEY).awaitRead().getRecordsList())
+        .extracting(KeyRecord::getCounter)
+        .containsExactly(1L, 3L);
     finishSplit();
 
     assertThat(read(MOVED_KEY).getCounter()).isEqualTo(3);
@@ -152,8 +144,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-intent-coordinator", rule = "Only the shard that made an attempt settles its intents.")
-
+  @DetectsMutation(
+      name = "split-intent-coordinator",
+      rule = "Only the shard that made an attempt settles its intents.")
   void parentSettlesItsAttemptsForMovedIds() {
     holdResolutions(OTHER);
     Filter queries = network.hold(isCall(MessageType.SETTLE, PARTICIPANT));
@@ -166,8 +159,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-attempt-order", rule = "A new shard's attempt replaces that of its parent, whatever their terms.")
-
+  @DetectsMutation(
+      name = "split-attempt-order",
+      rule = "A new shard's attempt replaces that of its parent, whatever their terms.")
   void attemptOfNewShardReplacesThatOfParent() {
     participant.replaceLeader();
     network.hold(isCall(MessageType.SETTLE, PARTICIPANT));
@@ -181,8 +175,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-leader-learns-split", rule = "A leader routes by its own split, which its map may lack.")
-
+  @DetectsMutation(
+      name = "split-leader-learns-split",
+      rule = "A leader routes by its own split, which its map may lack.")
   void successorSendsMovedKeysToTheNewShard() {
     startSplit();
     waitForActivation();
@@ -194,8 +189,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-leader-needs-map", rule = "A leader serves only once its map lists the new shard.")
-
+  @DetectsMutation(
+      name = "split-leader-needs-map",
+      rule = "A leader serves only once its map lists the new shard.")
   void successorWaitsForTheMapOfItsSplit() {
     startSplit(participant.replicas.get(1).node);
     waitForActivation();
@@ -209,11 +205,14 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-newest-copy", rule = "The copy of a deposed parent leader replaces no later one.")
-
+  @DetectsMutation(
+      name = "split-newest-copy",
+      rule = "The copy of a deposed parent leader replaces no later one.")
   void ignoresCopyOfDeposedLeader() {
     commit(HOME, add(MOVED_KEY, 1));
-    Filter oldCalls = network.hold(isFrom(participant.getLeader()).and(isCall(Call.BodyCase.SPLIT, NEW_SHARD + 1)));
+    Filter oldCalls =
+        network.hold(
+            isFrom(participant.getLeader()).and(isCall(Call.BodyCase.SPLIT, NEW_SHARD + 1)));
     Filter activations = holdCommands(SplitCommand::hasActivate);
     startSplit();
     waitForMessage(oldCalls);
@@ -228,10 +227,13 @@ class SplitHandoverTest extends SplitScenario {
 
   @Test
   @DetectsMutation(name = "split-chunk-order", rule = "A new shard applies only the next chunk.")
-
   void ignoresRepeatedChunk() {
     commit(HOME, add(MOVED_KEY, 1));
-    Filter copies = network.duplicate(envelope -> envelope.message().getCall().getSplit().getChunk().getPosition().getChunkCount() == 1);
+    Filter copies =
+        network.duplicate(
+            envelope ->
+                envelope.message().getCall().getSplit().getChunk().getPosition().getChunkCount()
+                    == 1);
     Filter activations = holdCommands(SplitCommand::hasActivate);
     startSplit();
     waitForMessage(activations);
@@ -243,8 +245,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-clear-earlier-copy", rule = "A new copy begins without the rows of an abandoned one.")
-
+  @DetectsMutation(
+      name = "split-clear-earlier-copy",
+      rule = "A new copy begins without the rows of an abandoned one.")
   void deletedKeyDoesNotReturnFromAbandonedCopy() {
     commit(HOME, put(MOVED_KEY, OLD, ANY));
     Filter finalChunk = startSplitAndHoldFinalChunk();
@@ -255,6 +258,20 @@ class SplitHandoverTest extends SplitScenario {
     finishSplit();
 
     assertThat(read(MOVED_KEY).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  void fenceEndsTheFreeze() {
+    Filter finalChunk = startSplitAndHoldFinalChunk();
+    runMaintenance(
+        PARTICIPANT,
+        MaintenanceRequest.newBuilder()
+            .setShardCount(DOUBLED.getShardCount())
+            .setRaiseFenceEpoch(1));
+    finalChunk.release();
+    finishSplit();
+
+    startRead(MOVED_KEY).awaitRefusal(RefusalCode.UNAVAILABLE);
   }
 
   @Test
@@ -271,8 +288,9 @@ class SplitHandoverTest extends SplitScenario {
   }
 
   @Test
-  @DetectsMutation(name = "split-lost-handover", rule = "A parent that has lost its handover repeats it.")
-
+  @DetectsMutation(
+      name = "split-lost-handover",
+      rule = "A parent that has lost its handover repeats it.")
   void parentServesAfterItHasLostTheHandover() {
     participant.detachFollowers();
     splitShard();
@@ -286,7 +304,8 @@ class SplitHandoverTest extends SplitScenario {
 
   /** Leaves a committed add of 1 unresolved. The filter holds its resolution and every query. */
   private Filter holdIntentOnMovedKey() {
-    Filter filter = network.hold(isCall(MessageType.RESOLVE, PARTICIPANT).or(isCall(MessageType.SETTLE, HOME)));
+    Filter filter =
+        network.hold(isCall(MessageType.RESOLVE, PARTICIPANT).or(isCall(MessageType.SETTLE, HOME)));
     commit(HOME, add(MOVED_KEY, 1));
     return filter;
   }

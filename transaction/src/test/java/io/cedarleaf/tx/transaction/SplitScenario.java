@@ -1,53 +1,18 @@
 package io.cedarleaf.tx.transaction;
 
-import static io.cedarleaf.tx.api.Steps.add;
-import static io.cedarleaf.tx.api.Steps.delete;
-import static io.cedarleaf.tx.api.Steps.put;
-import static io.cedarleaf.tx.api.Versions.ANY;
-import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
-import io.cedarleaf.tx.api.Versions;
-import io.cedarleaf.tx.api.ItemRange;
-import io.cedarleaf.tx.api.proto.BackupPage;
-import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.CreateFeedRequest;
-import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.KeyRecord;
-import io.cedarleaf.tx.api.proto.MaintenanceRequest;
-import io.cedarleaf.tx.api.proto.PageRequest;
-import io.cedarleaf.tx.api.proto.PinRequest;
-import io.cedarleaf.tx.api.proto.ReadFeedRequest;
-import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.raft.proto.DataLoss;
-import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
-import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.SplitCommand;
-import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.sbe.MessageType;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 
 /** Splits the shard PARTICIPANT. Until the end, nodes learn of the handover only from replies. */
 abstract class SplitScenario extends Scenario {
@@ -58,19 +23,26 @@ abstract class SplitScenario extends Scenario {
 
   private final Random random = new Random(2);
 
-  TransactionId createId(Key key) { return TransactionIds.generateId(key.getPartition(), 1, random); }
+  TransactionId createId(Key key) {
+    return TransactionIds.generateId(key.getPartition(), 1, random);
+  }
 
-  TestGroup getNewGroup() { return cluster.getGroup(NEW_SHARD + 1); }
+  TestGroup getNewGroup() {
+    return cluster.getGroup(NEW_SHARD + 1);
+  }
 
   void startSplit(TestNode... uninformedNodes) {
-    if (!cluster.getMap().hasSplit()) { cluster.addPendingShards(OPTIONS, uninformedNodes); }
+    if (!cluster.getMap().hasSplit()) {
+      cluster.addPendingShards(OPTIONS, uninformedNodes);
+    }
     ClusterMap.Builder map = cluster.getMap().toBuilder();
     map.getSplitBuilder().addCopyingShards(NEW_SHARD);
     cluster.publishMap(map, uninformedNodes);
   }
 
   void waitForActivation() {
-    waitUntil("the new shard is active", () -> !getNewGroup().getLeader().stateMachine.isPendingShard());
+    waitUntil(
+        "the new shard is active", () -> !getNewGroup().getLeader().stateMachine.isPendingShard());
     cluster.advanceMillis(50);
   }
 
@@ -82,7 +54,10 @@ abstract class SplitScenario extends Scenario {
     cluster.publishMap(map);
   }
 
-  void splitShard() { startSplit(); finishSplit(); }
+  void splitShard() {
+    startSplit();
+    finishSplit();
+  }
 
   Filter holdCommands(Predicate<SplitCommand> filter) {
     return network.hold(envelope -> filter.test(envelope.message().getCall().getSplit()));
@@ -96,10 +71,14 @@ abstract class SplitScenario extends Scenario {
     return finalChunks;
   }
 
-  void waitForMessage(Filter filter) { waitUntil("a message is held", () -> filter.getMessageCount() > 0); }
+  void waitForMessage(Filter filter) {
+    waitUntil("a message is held", () -> filter.getMessageCount() > 0);
+  }
 
   void waitUntil(String description, BooleanSupplier condition) {
-    for (int millis = 0; millis < 5_000 && !condition.getAsBoolean(); millis += 10) { cluster.advanceMillis(10); }
+    for (int millis = 0; millis < 5_000 && !condition.getAsBoolean(); millis += 10) {
+      cluster.advanceMillis(10);
+    }
     assertThat(condition.getAsBoolean()).as(description).isTrue();
   }
 }

@@ -1,11 +1,10 @@
 package io.cedarleaf.tx.transaction;
 
-import io.cedarleaf.tx.api.proto.ShardSplit;
-import io.cedarleaf.tx.api.ShardMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -88,36 +87,48 @@ public final class TestCluster {
 
   /** Records the last loss of group in the map of all nodes but uninformedNodes, and returns it. */
   ClusterMap publishLoss(int group, TestNode... uninformedNodes) {
-    publishMap(map.toBuilder().setLossVersion(1).addAllLossTerms(Collections.nCopies(group, 0L)).addLossTerms(getGroup(group).getLeader().lastLoss.getTerm()), uninformedNodes); advanceMillis(100); return map; }
+    publishMap(
+        map.toBuilder()
+            .setLossVersion(1)
+            .addAllLossTerms(Collections.nCopies(group, 0L))
+            .addLossTerms(getGroup(group).getLeader().lastLoss.getTerm()),
+        uninformedNodes);
+    advanceMillis(100);
+    return map;
+  }
 
-ClusterMap getMap() { return map; }
+  ClusterMap getMap() {
+    return map;
+  }
 
-void publishMap(ClusterMap.Builder nextMap, TestNode... uninformedNodes) {
-map = nextMap.build();
-nodes.stream().filter(node -> !List.of(uninformedNodes).contains(node)).forEach(node -> node.service.updateMap(map));
-}
+  void publishMap(ClusterMap.Builder nextMap, TestNode... uninformedNodes) {
+    map = nextMap.build();
+    nodes.stream()
+        .filter(node -> !List.of(uninformedNodes).contains(node))
+        .forEach(node -> node.service.updateMap(map));
+  }
 
-/** Doubles the shard count with pending shards, none of which may be copied yet. */
-void addPendingShards(TransactionOptions options, TestNode... uninformedNodes) {
-ClusterMap.Builder doubled = map.toBuilder().setMetadataGroup(SHARD_COUNT);
-for (int index = 0; index < SHARD_COUNT; index++) {
-int firstId = nodes.size() + index * REPLICA_COUNT;
-doubled.addShardsBuilder().addAllNodeIds(List.of(firstId, firstId + 1, firstId + 2));
-doubled.getSplitBuilder().addPendingShards(SHARD_COUNT + index);
-}
-publishMap(doubled, uninformedNodes);
-for (int shard = SHARD_COUNT; shard < 2 * SHARD_COUNT; shard++) {
-addGroup(ShardMap.of(map).getGroup(shard), map.getShards(shard), options);
-}
-}
+  /** Doubles the shard count with pending shards, none of which may be copied yet. */
+  void addPendingShards(TransactionOptions options, TestNode... uninformedNodes) {
+    ClusterMap.Builder doubled = map.toBuilder().setMetadataGroup(SHARD_COUNT);
+    for (int index = 0; index < SHARD_COUNT; index++) {
+      int firstId = nodes.size() + index * REPLICA_COUNT;
+      doubled.addShardsBuilder().addAllNodeIds(List.of(firstId, firstId + 1, firstId + 2));
+      doubled.getSplitBuilder().addPendingShards(SHARD_COUNT + index);
+    }
+    publishMap(doubled, uninformedNodes);
+    for (int shard = SHARD_COUNT; shard < 2 * SHARD_COUNT; shard++) {
+      addGroup(ShardMap.of(map).getGroup(shard), map.getShards(shard), options);
+    }
+  }
 
-private void addGroup(int group, GroupPlacement placement, TransactionOptions options) {
-List<TestReplica> replicas = new ArrayList<>();
-for (int count = 0; count < REPLICA_COUNT; count++) {
-replicas.add(new TestReplica(addNode(map, options), group, placement.getNodeIdsList()));
-}
-groups.add(new TestGroup(replicas, this::runUntilIdle));
-}
+  private void addGroup(int group, GroupPlacement placement, TransactionOptions options) {
+    List<TestReplica> replicas = new ArrayList<>();
+    for (int count = 0; count < REPLICA_COUNT; count++) {
+      replicas.add(new TestReplica(addNode(map, options), group, placement.getNodeIdsList()));
+    }
+    groups.add(new TestGroup(replicas, this::runUntilIdle));
+  }
 
   List<TestNode> getNodes() {
     return nodes;

@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       ClusterCommand.Start.class,
       ClusterCommand.Stop.class,
-      ConfigureCommand.class, SplitCommand.class,
+      ConfigureCommand.class,
+      SplitCommand.class,
       TrustDisksCommand.class,
       RecoverCommand.class,
       UpgradeCommand.class

@@ -2,6 +2,10 @@ package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.cli.common.EndpointOptions;
+import io.cedarleaf.tx.cli.common.OutputOptions;
+import io.cedarleaf.tx.server.diagnosis.ClusterStatus.GroupSummary;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,19 +14,26 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.cedarleaf.tx.cli.common.DurationConverter;
-import io.cedarleaf.tx.cli.common.EndpointOptions;
-import io.cedarleaf.tx.cli.common.OutputOptions;
 
 /** Hidden, and refused by the nodes, until journal/shard-splits.md lists no remaining work. */
-@Command(name = "split", hidden = true, sortOptions = false,
-    description = {"Double the shard count while the cluster serves.", "The split continues if this command is interrupted. Run it again to wait for the end."})
+@Command(
+    name = "split",
+    hidden = true,
+    sortOptions = false,
+    description = {
+      "Double the shard count while the cluster serves.",
+      "The split continues if this command is interrupted. Run it again to wait for the end."
+    })
 final class SplitCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private record Result(int shardCount) {}
 
-  @Option(names = "--shards", required = true, paramLabel = "COUNT", description = "Twice the present shard count.")
+  @Option(
+      names = "--shards",
+      required = true,
+      paramLabel = "COUNT",
+      description = "Twice the present shard count.")
   private int shardCount;
 
   @Mixin private EndpointOptions endpoints;
@@ -31,7 +42,15 @@ final class SplitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     var admin = new AdminClient(endpoints);
-    ClusterMap map = admin.changeMembership(endpoints.getEndpoints(), MembershipCommand.newBuilder().setSplitShardCount(shardCount));
+    if (admin.fetchClusterStatus(endpoints.getEndpoints()).shards().stream()
+        .anyMatch(GroupSummary::restoring)) {
+      throw new CommandException(
+          "refused: the cluster is a standby, or its restore has not finished");
+    }
+    ClusterMap map =
+        admin.changeMembership(
+            endpoints.getEndpoints(),
+            MembershipCommand.newBuilder().setSplitShardCount(shardCount));
     // A split can take hours, during which the given nodes may stop.
     Set<String> knownEndpoints = new LinkedHashSet<>(endpoints.getEndpoints());
     int reportedCount = -1;

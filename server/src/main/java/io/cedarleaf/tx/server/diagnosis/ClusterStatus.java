@@ -194,7 +194,8 @@ public record ClusterStatus(
     return create(new NodeReplies(map, statuses, Map.of(), Set.of()));
   }
 
-  public static ClusterStatus create(NodeReplies receivedReplies) { NodeReplies replies = receivedReplies.renumberGroups();
+  public static ClusterStatus create(NodeReplies receivedReplies) {
+    NodeReplies replies = receivedReplies.renumberGroups();
     ClusterMap map = replies.map();
     Map<Integer, NodeStatus> statuses = replies.statuses();
     List<Map<Integer, ReplicaStatus>> replicasByGroup = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.diagnosis;
 
-import java.util.TreeMap;
 import static java.util.stream.Collectors.toMap;
 
 import io.cedarleaf.tx.api.ShardMap;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -64,26 +64,33 @@ public record NodeReplies(
   }
 
   /**
- * Returns these replies with the numbers that operators see: each shard's own, and the shard count
- * for the metadata group. Omits the replicas of shards that only a later map has.
- */
-NodeReplies renumberGroups() {
-ShardMap shardMap = ShardMap.of(map);
-Map<Integer, NodeStatus> renumbered = new TreeMap<>();
-statuses.forEach((nodeId, status) -> {
-NodeStatus.Builder copy = status.toBuilder().clearReplicas();
-for (ReplicaStatus replica : status.getReplicasList()) {
-int group = replica.getGroup();
-if (shardMap.hasGroup(group)) {
-copy.addReplicas(replica.toBuilder().setGroup(shardMap.isShard(group) ? shardMap.getShardOfGroup(group) : shardMap.getShardCount()));
-}
-}
-renumbered.put(nodeId, copy.build());
-});
-return new NodeReplies(map.toBuilder().clearMetadataGroup().build(), renumbered, failures, unreachableIds);
-}
+   * Returns these replies with the numbers that operators see: each shard's own, and the shard
+   * count for the metadata group. Omits the replicas of shards that only a later map has.
+   */
+  NodeReplies renumberGroups() {
+    ShardMap shardMap = ShardMap.of(map);
+    Map<Integer, NodeStatus> renumbered = new TreeMap<>();
+    statuses.forEach(
+        (nodeId, status) -> {
+          NodeStatus.Builder copy = status.toBuilder().clearReplicas();
+          for (ReplicaStatus replica : status.getReplicasList()) {
+            int group = replica.getGroup();
+            if (shardMap.hasGroup(group)) {
+              copy.addReplicas(
+                  replica.toBuilder()
+                      .setGroup(
+                          shardMap.isShard(group)
+                              ? shardMap.getShardOfGroup(group)
+                              : shardMap.getShardCount()));
+            }
+          }
+          renumbered.put(nodeId, copy.build());
+        });
+    return new NodeReplies(
+        map.toBuilder().clearMetadataGroup().build(), renumbered, failures, unreachableIds);
+  }
 
-public List<Integer> listAllGroups() {
+  public List<Integer> listAllGroups() {
     return ShardMap.of(map).listGroups().boxed().toList();
   }
 

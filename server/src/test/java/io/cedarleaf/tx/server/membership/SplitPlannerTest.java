@@ -15,10 +15,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitPlannerTest {
-  private static final ClusterMap FIRST_MAP = Placement.createMap("cluster", IntStream.range(0, 3).mapToObj(id -> NodeDescriptor.newBuilder().setNodeId(id).setMachineId("machine" + id).build()).toList(), 6);
+  private static final ClusterMap FIRST_MAP =
+      Placement.createMap(
+          "cluster",
+          IntStream.range(0, 3)
+              .mapToObj(
+                  id ->
+                      NodeDescriptor.newBuilder()
+                          .setNodeId(id)
+                          .setMachineId("machine" + id)
+                          .build())
+              .toList(),
+          6);
 
   private final MapEditor editor = new MapEditor(FIRST_MAP);
-  private final NodeHealth health = new NodeHealth(BitSet.valueOf(new long[] {0b111}), new BitSet());
+  private final NodeHealth health =
+      new NodeHealth(BitSet.valueOf(new long[] {0b111}), new BitSet());
   private final SpaceTracker spaceTracker = new SpaceTracker();
 
   @Test
@@ -31,7 +43,8 @@ class SplitPlannerTest {
       SplitPlanner.advanceSplit(editor, activeShards);
       activeShards = Set.copyOf(editor.getMap().getSplit().getCopyingShardsList());
       assertThat(activeShards).hasSize(3);
-      assertThat(MapChanges.applyChange(FIRST_MAP, MapChanges.createChange(editor.getMap(), 1))).isEqualTo(editor.getMap());
+      assertThat(MapChanges.applyChange(FIRST_MAP, MapChanges.createChange(editor.getMap(), 1)))
+          .isEqualTo(editor.getMap());
     }
     SplitPlanner.advanceSplit(editor, activeShards);
 
@@ -56,14 +69,23 @@ class SplitPlannerTest {
   }
 
   @Test
-  @DetectsMutation(name = "split-needs-space", rule = "A split starts only if each node can hold half of its data twice.")
-
+  @DetectsMutation(
+      name = "split-needs-space",
+      rule = "A split starts only if each node can hold half of its data twice.")
   void refusesWithoutDiskSpace() {
-    spaceTracker.addReport(1, SpaceReport.newBuilder().setReserveBytes(100 << 20).setAvailableBytes(400 << 20).setMeanShardBytes(100 << 20).build());
+    spaceTracker.addReport(
+        1,
+        SpaceReport.newBuilder()
+            .setReserveBytes(100 << 20)
+            .setAvailableBytes(400 << 20)
+            .setMeanShardBytes(100 << 20)
+            .build());
 
     assertThat(startSplit(12)).contains("node 1 needs 50 MiB more");
     assertThat(editor.getMap()).isEqualTo(FIRST_MAP);
   }
 
-  private String startSplit(int shardCount) { return SplitPlanner.startSplit(editor, shardCount, health, spaceTracker); }
+  private String startSplit(int shardCount) {
+    return SplitPlanner.startSplit(editor, shardCount, health, spaceTracker);
+  }
 }

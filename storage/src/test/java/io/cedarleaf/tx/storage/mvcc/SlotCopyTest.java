@@ -21,7 +21,6 @@ import io.cedarleaf.tx.storage.shard.SplitStore.Chunk;
 import io.cedarleaf.tx.storage.shard.SplitStore.RowCopy;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -29,8 +28,10 @@ import org.junit.jupiter.api.Test;
 /** Copies the odd slots of one group to another group in the same store. */
 class SlotCopyTest {
   private static final SlotSet KEPT_SLOTS = new SlotSet(2, 0);
-  private static final Key KEPT_KEY = Steps.key(ShardMap.createInitial(2).findPartition("p", 0), "");
-  private static final Key MOVED_KEY = Steps.key(ShardMap.createInitial(2).findPartition("p", 1), "");
+  private static final Key KEPT_KEY =
+      Steps.key(ShardMap.createInitial(2).findPartition("p", 0), "");
+  private static final Key MOVED_KEY =
+      Steps.key(ShardMap.createInitial(2).findPartition("p", 1), "");
   private static final int PARENT_GROUP = 0;
   private static final int TARGET_GROUP = 2;
 
@@ -42,23 +43,31 @@ class SlotCopyTest {
   private final RowCopy copy = parent.openCopy(SlotSet.ALL.getMovingHalf());
 
   @Test
-  @DetectsMutation(name = "split-copy-changed-rows", rule = "A copy reads again the rows that have changed behind its scan.")
-@DetectsMutation(name = "split-copy-unsubmitted-writes", rule = "A complete chunk has every write before its read.")
-@DetectsMutation(name = "split-copy-invalidates-heads", rule = "The record index of a new shard proves no key absent.")
-
+  @DetectsMutation(
+      name = "split-copy-changed-rows",
+      rule = "A copy reads again the rows that have changed behind its scan.")
+  @DetectsMutation(
+      name = "split-copy-unsubmitted-writes",
+      rule = "A complete chunk has every write before its read.")
+  @DetectsMutation(
+      name = "split-copy-invalidates-heads",
+      rule = "The record index of a new shard proves no key absent.")
   void copiesWritesAfterTheScan() {
     copyRows();
     putValue(KEPT_KEY, 1, 0);
     putValue(MOVED_KEY, 1, 0);
     copyRows();
 
-    assertThat(listRows(target, TARGET_GROUP)).extracting(ExportedRow::key).containsExactly(MOVED_KEY);
+    assertThat(listRows(target, TARGET_GROUP))
+        .extracting(ExportedRow::key)
+        .containsExactly(MOVED_KEY);
     assertThat(target.findHead(encodeKey(MOVED_KEY))).isNotEqualTo(Head.NEVER_WRITTEN);
   }
 
   @Test
-  @DetectsMutation(name = "split-copy-deleted-rows", rule = "A copy repeats the deletions of its source.")
-
+  @DetectsMutation(
+      name = "split-copy-deleted-rows",
+      rule = "A copy repeats the deletions of its source.")
   void copiesGarbageCollection() {
     putValue(MOVED_KEY, 1, 0);
     copyRows();
@@ -70,8 +79,9 @@ class SlotCopyTest {
   }
 
   @Test
-  @DetectsMutation(name = "split-copy-garbage-group", rule = "A copied garbage list names the new shard's rows.")
-
+  @DetectsMutation(
+      name = "split-copy-garbage-group",
+      rule = "A copied garbage list names the new shard's rows.")
   void targetCollectsGarbageFromBeforeTheCopy() {
     putValue(MOVED_KEY, 1, 0);
     putValue(MOVED_KEY, 2, 1);
@@ -79,13 +89,16 @@ class SlotCopyTest {
     copyRows();
     collectGarbage(target);
 
-    assertThat(listRows(target, TARGET_GROUP)).extracting(ExportedRow::timestamp).containsExactly(2L);
+    assertThat(listRows(target, TARGET_GROUP))
+        .extracting(ExportedRow::timestamp)
+        .containsExactly(2L);
     assertThat(listRows(parent, PARENT_GROUP)).hasSize(2);
   }
 
   @Test
-  @DetectsMutation(name = "split-copy-final-record-filter", rule = "The filter of a new shard has the copied IDs.")
-
+  @DetectsMutation(
+      name = "split-copy-final-record-filter",
+      rule = "The filter of a new shard has the copied IDs.")
   void targetFindsCopiedFinalRecord() {
     TransactionId id = TransactionIds.generateId(MOVED_KEY.getPartition(), 1, random);
     parent.putCommitRecord(id.getHigh(), id.getLow(), 1, 1);
@@ -95,9 +108,12 @@ class SlotCopyTest {
   }
 
   @Test
-  @DetectsMutation(name = "split-delete-moved-rows", rule = "A parent deletes the rows that it has handed over.")
-@DetectsMutation(name = "split-skip-moved-rows", rule = "No digest depends on the deletion of moved rows.")
-
+  @DetectsMutation(
+      name = "split-delete-moved-rows",
+      rule = "A parent deletes the rows that it has handed over.")
+  @DetectsMutation(
+      name = "split-skip-moved-rows",
+      rule = "No digest depends on the deletion of moved rows.")
   void deletesMovedRowsWithoutChangingTheDigest() {
     putValue(KEPT_KEY, 1, 0);
     putValue(MOVED_KEY, 1, 0);
@@ -106,13 +122,17 @@ class SlotCopyTest {
     parent.deleteMovedRows();
     environment.runUntilIdle();
 
-    assertThat(listRows(parent, PARENT_GROUP)).extracting(ExportedRow::key).containsExactly(KEPT_KEY);
+    assertThat(listRows(parent, PARENT_GROUP))
+        .extracting(ExportedRow::key)
+        .containsExactly(KEPT_KEY);
     assertThat(computeDigest()).isEqualTo(expected);
   }
 
   @Test
   void overflowsIfChangesAreNotRead() {
-    for (int timestamp = 1; timestamp <= 5_000; timestamp++) { putValue(Steps.key(MOVED_KEY.getPartition(), "k".repeat(4_000)), timestamp, 0); }
+    for (int timestamp = 1; timestamp <= 5_000; timestamp++) {
+      putValue(Steps.key(MOVED_KEY.getPartition(), "k".repeat(4_000)), timestamp, 0);
+    }
     environment.runUntilIdle();
 
     assertThat(copy.hasOverflowed()).isTrue();
@@ -127,7 +147,12 @@ class SlotCopyTest {
 
   /** previousVersion is 0 for a new key. */
   private void putValue(Key key, long timestamp, long previousVersion) {
-    parent.putValue(encodeKey(key), timestamp, ValueSlice.copyOf(ByteString.copyFrom(new byte[300])), previousVersion == 0 ? RecordKind.ABSENT : RecordKind.VALUE, previousVersion);
+    parent.putValue(
+        encodeKey(key),
+        timestamp,
+        ValueSlice.copyOf(ByteString.copyFrom(new byte[300])),
+        previousVersion == 0 ? RecordKind.ABSENT : RecordKind.VALUE,
+        previousVersion);
   }
 
   private void collectGarbage(ReplicaStore store) {
@@ -145,7 +170,10 @@ class SlotCopyTest {
     } while (!chunk.isComplete());
   }
 
-  private SliceDigest computeDigest() { return environment.awaitResult(done -> parent.computeDigest(SlicePosition.getDefaultInstance(), Long.MAX_VALUE, done)); }
+  private SliceDigest computeDigest() {
+    return environment.awaitResult(
+        done -> parent.computeDigest(SlicePosition.getDefaultInstance(), Long.MAX_VALUE, done));
+  }
 
   private List<ExportedRow> listRows(ReplicaStore store, int group) {
     ReplicaStore.Export export = store.openExport();

@@ -276,7 +276,7 @@ public final class Gateway {
 
     @Override
     protected void onMoved() {
-      
+
       hasMoved = true;
       client.updateShards();
       rpcClient.startCall(client.shardMap, client.shards[0], this);

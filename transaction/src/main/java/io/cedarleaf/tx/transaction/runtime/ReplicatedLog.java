@@ -35,9 +35,11 @@ public interface ReplicatedLog {
   void writeCheckpoint();
 
   /** Returns whether this leader has compared the voters since its shard's split began. */
-default boolean isComparedForSplit() { return true; }
+  default boolean isComparedForSplit() {
+    return true;
+  }
 
-/** Returns whether a key of this replica has a lost value, which a peer may still have. */
+  /** Returns whether a key of this replica has a lost value, which a peer may still have. */
   default boolean hasLostValues() {
     return false;
   }

@@ -33,11 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SplitSource {
   private static final int MAX_CHUNK_BYTES = 512 << 10;
-  
 
-/** The scan's share of a chunk begins with this size, and grows by it with each chunk. */
-private static final int SCAN_INCREMENT_BYTES = 4 << 10;
-
+  /** The scan's share of a chunk begins with this size, and grows by it with each chunk. */
+  private static final int SCAN_INCREMENT_BYTES = 4 << 10;
 
   private static final int MAX_FINAL_CHUNK_BYTES = 8 << 20;
   private static final long MAX_STAGING_BYTES = 16 << 20;
@@ -111,19 +109,19 @@ private static final int SCAN_INCREMENT_BYTES = 4 << 10;
   }
 
   /**
- * Hands the slots over at once if the new shard is known to serve them. Either this leader is
- * deposed, or a recovery has lost the first handover.
- */
-public void repeatLostHandover() {
-// mutation split-lost-handover: replace condition with `false`
-if (context.shardMap.getSplitCount(leadership.shard) > table.getSplitCount()) {
-leadership.proposals.propose(Command.newBuilder().setSplit(SplitCommand.newBuilder().setHandOver(position)), _ -> {});
-leadership.proposals.setHeld(false);
-leadership.proposals.closeQueue();
-}
-}
+   * Hands the slots over at once if the new shard is known to serve them. Either this leader is
+   * deposed, or a recovery has lost the first handover.
+   */
+  public void repeatLostHandover() {
+    // mutation split-lost-handover: replace condition with `false`
+    if (context.shardMap.getSplitCount(leadership.shard) > table.getSplitCount()) {
+      leadership.proposals.propose(
+          Command.newBuilder().setSplit(SplitCommand.newBuilder().setHandOver(position)), _ -> {});
+      leadership.proposals.closeQueue();
+    }
+  }
 
-/** Must be called in each tick of a serving leader, and may be called at the end of a turn. */
+  /** Must be called in each tick of a serving leader, and may be called at the end of a turn. */
   public void advanceSplit() {
     if (!context.map.hasSplit() || leadership.proposals.isClosed()) {
       return;
@@ -188,9 +186,11 @@ leadership.proposals.closeQueue();
   }
 
   private boolean canDrain() {
-// Otherwise a wrong row of this replica would become that of all three.
-// mutation split-compare-parent: delete statement
-if (!leadership.log.isComparedForSplit()) { return false; }
+    // Otherwise a wrong row of this replica would become that of all three.
+    // mutation split-compare-parent: delete statement
+    if (!leadership.log.isComparedForSplit()) {
+      return false;
+    }
     ShardState state = leadership.state;
     return context.hasPassed(nextDrainNanos)
         && state.openRecords.getMemoryBytes() + state.stagedIntents.getMemoryBytes()
@@ -263,7 +263,7 @@ if (!leadership.log.isComparedForSplit()) { return false; }
   /** No other freeze begins while a chunk is unanswered, so the answer is for the present one. */
   private void finishFreeze() {
     // mutation split-cancelled-freeze: replace condition with `false`
-    if (phase != Phase.FROZEN) {
+    if (phase != Phase.FROZEN || leadership.proposals.isClosed()) {
       return;
     }
     if (isCopyComplete && !requireNonNull(copy).hasOverflowed()) {
@@ -314,8 +314,10 @@ if (!leadership.log.isComparedForSplit()) { return false; }
             callback.accept(state);
             return;
           }
-          if (!state.getIsPending()) { leadership.rpcClient.learnSplit(leadership.shard, state.getSplitCount()); }
-if (isHandingOver()) {
+          if (!state.getIsPending()) {
+            leadership.rpcClient.learnSplit(leadership.shard, state.getSplitCount());
+          }
+          if (isHandingOver()) {
             cancelHandover();
           }
           closeCopy();

@@ -65,9 +65,10 @@ public final class ProposalQueue {
     loadedBytes += sizeBytes;
   }
 
-  /** Drops all later proposals, as the log does with those of a deposed leader. */
+  /** Drops all later proposals, as the log does with those of a deposed leader. Ends a hold. */
   public void closeQueue() {
     sealed = true;
+    setHeld(false);
   }
 
   /** While held is true, no entry is taken. */
@@ -84,7 +85,6 @@ public final class ProposalQueue {
     // A held command, such as a fence, may have closed the queue.
     sealed = false;
     propose(command, proposer);
-    isHeld = false;
     closeQueue();
   }
 

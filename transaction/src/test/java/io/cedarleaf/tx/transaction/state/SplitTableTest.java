@@ -18,8 +18,9 @@ class SplitTableTest {
   private final List<String> storeCalls = new ArrayList<>();
 
   @Test
-  @DetectsMutation(name = "split-collect-after-checkpoint", rule = "A new shard collects no garbage while a replay could write copied rows again.")
-
+  @DetectsMutation(
+      name = "split-collect-after-checkpoint",
+      rule = "A new shard collects no garbage while a replay could write copied rows again.")
   void collectsGarbageOnlyAfterCheckpointOfActivation() {
     ShardState state = createState(/* shard= */ 1);
     applySplit(state, SplitCommand.newBuilder().setActivate(CopyPosition.getDefaultInstance()));
@@ -43,10 +44,24 @@ class SplitTableTest {
     assertThat(storeCalls).contains("deleteMovedRows");
   }
 
-  private static void applySplit(ShardState state, SplitCommand.Builder command) { state.applyCommand(Command.newBuilder().setSplit(command).build()); }
+  private static void applySplit(ShardState state, SplitCommand.Builder command) {
+    state.applyCommand(Command.newBuilder().setSplit(command).build());
+  }
 
   private ShardState createState(int shard) {
-    Object store = Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, (_, method, _) -> { storeCalls.add(method.getName()); return null; });
-    return new ShardState((ShardStore) store, new BufferPool(/* poisonsMemory= */ true), new EntryApplier(), ShardMap.createInitial(1), shard);
+    Object store =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ShardStore.class},
+            (_, method, _) -> {
+              storeCalls.add(method.getName());
+              return null;
+            });
+    return new ShardState(
+        (ShardStore) store,
+        new BufferPool(/* poisonsMemory= */ true),
+        new EntryApplier(),
+        ShardMap.createInitial(1),
+        shard);
   }
 }

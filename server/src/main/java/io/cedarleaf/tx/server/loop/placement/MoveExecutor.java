@@ -76,7 +76,10 @@ public final class MoveExecutor implements LoopComponent {
       if (placement.hasMove() && raft.isLeader() && isCopied(replica, placement.getMove())) {
         sendToMetadataGroup(MembershipMessage.newBuilder().setCopiedGroup(replica.getGroup()));
       }
-      if (context.getMap().hasSplit() && raft.isLeader() && replica.isRunning()) { reportActivation(replica); compareParent(replica, placement); }
+      if (context.getMap().hasSplit() && raft.isLeader() && replica.isRunning()) {
+        reportActivation(replica);
+        compareParent(replica, placement);
+      }
       if (raft.isLeader()
           && replica.getLastLoss().getTerm()
               > Sharding.getLossTerm(context.getMap(), replica.getGroup())) {
@@ -86,19 +89,25 @@ public final class MoveExecutor implements LoopComponent {
   }
 
   /** A new shard is a copy of its parent's leader, so it waits for the same pass as a learner. */
-private void compareParent(ReplicaDriver replica, GroupPlacement placement) {
-ShardMap shardMap = context.getShardMap();
-int newShard = shardMap.getShardOfGroup(replica.getGroup()) + shardMap.getShardCount() / 2;
-ComparisonState comparison = replica.getComparison();
-if (placement.hasMove() || !shardMap.isShard(replica.getGroup()) || !context.getMap().getSplit().getCopyingShardsList().contains(newShard)) { return; }
-if (comparison.splitShardCount != shardMap.getShardCount()) {
-comparison.splitShardCount = shardMap.getShardCount();
-comparison.promotionCheck = new PromotionCheck(/* term= */ -1, /* moveEpoch= */ -1, context.getNowNanos());
-}
-comparison.splitCheckedTerm = finishPromotionCheck(replica, placement.getMove()) ? replica.getTerm() : -1;
-}
+  private void compareParent(ReplicaDriver replica, GroupPlacement placement) {
+    ShardMap shardMap = context.getShardMap();
+    int newShard = shardMap.getShardOfGroup(replica.getGroup()) + shardMap.getShardCount() / 2;
+    ComparisonState comparison = replica.getComparison();
+    if (placement.hasMove()
+        || !shardMap.isShard(replica.getGroup())
+        || !context.getMap().getSplit().getCopyingShardsList().contains(newShard)) {
+      return;
+    }
+    if (comparison.splitShardCount != shardMap.getShardCount()) {
+      comparison.splitShardCount = shardMap.getShardCount();
+      comparison.promotionCheck =
+          new PromotionCheck(/* term= */ -1, /* moveEpoch= */ -1, context.getNowNanos());
+    }
+    comparison.splitCheckedTerm =
+        finishPromotionCheck(replica, placement.getMove()) ? replica.getTerm() : -1;
+  }
 
-private void reportActivation(ReplicaDriver replica) {
+  private void reportActivation(ReplicaDriver replica) {
     ShardMap shardMap = context.getShardMap();
     int shard = shardMap.getShardOfGroup(replica.getGroup());
     if (shardMap.isShard(replica.getGroup())

@@ -274,9 +274,12 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   @Override
-public boolean isComparedForSplit() { return comparison.splitCheckedTerm == getTerm() && comparison.splitShardCount == context.getShardMap().getShardCount(); }
+  public boolean isComparedForSplit() {
+    return comparison.splitCheckedTerm == getTerm()
+        && comparison.splitShardCount == context.getShardMap().getShardCount();
+  }
 
-@Override
+  @Override
   public boolean hasLostValues() {
     return !store.getLostValues().getKeys().isEmpty();
   }

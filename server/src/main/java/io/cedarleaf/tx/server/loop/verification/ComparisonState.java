@@ -55,12 +55,12 @@ public final class ComparisonState {
       new PromotionCheck(/* term= */ -1, /* moveEpoch= */ -1, /* nowNanos= */ 0);
 
   /** The shard count of the split for which promotionCheck was last started, or 0. */
-public int splitShardCount;
+  public int splitShardCount;
 
-/** The term in which that check has ended, or -1. */
-public long splitCheckedTerm = -1;
+  /** The term in which that check has ended, or -1. */
+  public long splitCheckedTerm = -1;
 
-private final LoopContext context;
+  private final LoopContext context;
 
   /** The end of the last complete pass, or else the start of this replica. */
   private long passEndNanos;

@@ -31,7 +31,7 @@ final class CopiedRows {
   static void writeRows(
       ByteString rows, GroupKeys keys, WriteBatch writes, FinalRecordFilter filter) {
     for (RowChunk.Row row : parseRows(rows)) {
-      Table table = Table.values()[row.getTable()];
+      Table table = Table.ofId(row.getTable());
       byte[] key = keys.adoptKey(row.getKey());
       if (row.getIsDeleted()) {
         writes.addDelete(table, key);

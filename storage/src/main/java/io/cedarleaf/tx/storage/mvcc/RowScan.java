@@ -36,7 +36,7 @@ final class RowScan {
   void visitRows(View snapshot, long sizeBytes, Visitor visitor) throws IOException {
     long remainingBytes = sizeBytes;
     while (remainingBytes > 0 && !isFinished()) {
-      Table table = Table.values()[tableId];
+      Table table = Table.ofId(tableId);
       Cursor cursor = snapshot.getCursor(table);
       byte[] key = cursor.seek(nextKey);
       for (; key != null && remainingBytes > 0; key = cursor.next()) {

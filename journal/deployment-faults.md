@@ -2,7 +2,7 @@
 
 These came from trying what operators of etcd, TiKV and Kafka report, and from reading the dependencies' sources. None lost data.
 
-## A renewal that locks out every client (H145)
+## A renewal that locks out every client
 
 `security add-node node0` took the name for the only host. Every node loaded that certificate and stayed ready, because open connections outlive their handshake.
 
@@ -14,7 +14,7 @@ These came from trying what operators of etcd, TiKV and Kafka report, and from r
 
 The same check runs at the start, where there is no earlier certificate to keep. That broke one test, whose certificate lacked the advertised client host because it used only a load balancer. The manual has always required that host.
 
-## A name with several addresses (H146)
+## A name with several addresses
 
 An address can refuse, drop packets, accept and stay silent, or belong to a node that cannot help, such as the joining node itself behind a headless service.
 

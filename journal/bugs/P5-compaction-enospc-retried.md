@@ -6,7 +6,7 @@
 
 **Cause.** RocksDB treats that error as a soft one, and resumes by itself.
 
-**Fix.** `CompactionFailureListener` declines the recovery, and the next flush reports the error, as it does for `EIO`.
+**Fix.** `CompactionFailureListener` [records a completed recovery](../deployment-faults.md#rocksdb), and every later flush reports the error, as it does for `EIO`.
 
 **Test.** The scenario `COMPACTION_SYNC_WITHOUT_SPACE` of `UnreadableSectorTest`, with the mutation `storage-compaction-no-space`.
 

@@ -45,7 +45,7 @@ class NodeOptionsTest {
           zones = "east" | unknown key "zones"
           shards = "many" | invalid value for "shards"
           zone = {name = "east"} | invalid value for "zone"
-          zone east | is not TOML
+          zone east | is not TOML at line 1
           shards = 0 | --shards is 0
           loops = 65 | --loops is 65
           store-memory-mib = 1 | --store-memory-mib is 1

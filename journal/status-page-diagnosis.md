@@ -16,11 +16,12 @@ One difference remains: a node that only the operator's machine reaches is `part
 
 ## A hung node
 
-The page stayed green until its request's timeout of 10 s. The report now says how long a collection may take, and the page turns red 1 s after that. The request continues, so a large, slow cluster still gets its data.
+The page stayed green until its request's timeout of 10 s. The report now says how long a collection may take, and the page turns red 1 s after that. With three nodes, that took 2.8, 3.4 and 3.4 s after SIGSTOP. The request continues, so a large, slow cluster still gets its data.
 The links to other nodes needed one exception in the guard against other sites: a navigation to `/status/`, whose HTML holds no data.
 
 ## Hot keys
 
-The viral counter was not first in two of four looks. One request in 32 gives a key with 25 writes a second about 12 samples in 15 s, too few to order it.
+The viral counter was not first in two of four looks. Those looks were not repeated on the old code. The likely cause is chance: one request in 32 gives a key with 25 writes a second about 12 samples in 15 s.
 The sampling period now follows the load, for at most 400 samples a second on a node. A low load is counted exactly, and a peak costs no more than before.
+Under Cedarleaf's traffic at 300 saves/s, the viral counter was then first in eight of eight looks.
 A sampled commit is matched with its response, so attempts and committed writes are separate columns.

@@ -15,6 +15,7 @@ const MAX_LINK_COUNT = 5;
 const DEGRADED_FAILURE_THRESHOLD = 0.01;
 const OUTAGE_FAILURE_THRESHOLD = 0.5;
 
+const isUnreachable = (node) => node.state === "unreachable";
 const findElement = (id) => document.getElementById(id);
 const createNumberColumn = (title, getValue, format = formatNumber) => ({
   title,
@@ -144,7 +145,7 @@ function describeService({ shards, oracle }, nodes) {
   const servingCount = shards.filter((shard) => shard.acceptsRequests).length;
   if (oracle.acceptsRequests && servingCount > 0)
     return `${servingCount} of ${shards.length} shards are serving.`;
-  return nodes.some((node) => node.state === "unreachable")
+  return nodes.some(isUnreachable)
     ? "This node serves no transactions, and cannot tell whether others do."
     : "The cluster serves no transactions.";
 }
@@ -154,7 +155,7 @@ function renderHealth(diagnosis, nodes, failedFraction) {
   const isFailing = failedFraction >= DEGRADED_FAILURE_THRESHOLD;
   const affectedCount = nodes.filter((node) => node.state !== "up").length;
   const sentences = [describeService(diagnosis, nodes)];
-  if (affectedCount > 0)
+  if (affectedCount > 0 && !nodes.some(isUnreachable))
     sentences.push(`${nodes.length - affectedCount} of ${nodes.length} nodes are up.`);
   if (isFailing) sentences.push(`${Math.round(100 * failedFraction)}% of the requests fail.`);
   const text = sentences.join(" ");
@@ -182,7 +183,7 @@ function renderLinks(nodes, ownNodeId) {
   renderChildren(findElement("links"), otherNodes, getAddress, createLink, (link, node) =>
     setText(link, getAddress(node)),
   );
-  findElement("other-nodes").hidden = !nodes.some((node) => node.state === "unreachable");
+  findElement("other-nodes").hidden = !nodes.some(isUnreachable);
 }
 
 function renderTotals(cluster, rates) {

@@ -34,7 +34,10 @@ class LateRequestTest extends Scenario {
           }
         };
 
-    cluster.addGateway(TransactionOptions.DEFAULT).service.submit(new RequestView().wrap(request), sink);
+    cluster
+        .addGateway(TransactionOptions.DEFAULT)
+        .service
+        .submit(new RequestView().wrap(request), sink);
 
     assertThat(codes).containsExactly(expectedCode);
   }

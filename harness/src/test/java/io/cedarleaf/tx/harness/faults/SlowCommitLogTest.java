@@ -143,7 +143,7 @@ class SlowCommitLogTest {
   }
 
   private static void waitUntil(Predicate<ClusterStatus> condition) throws Exception {
-    cluster.waitUntil(condition, Duration.ofSeconds(120));
+    cluster.waitUntil(condition, Duration.ofMinutes(2));
   }
 
   private static Path getTrigger(int nodeId) {

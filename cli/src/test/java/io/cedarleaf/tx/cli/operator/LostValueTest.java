@@ -85,9 +85,23 @@ class LostValueTest {
     assertThat(cluster.readRecord(0, "note/1").path("value").asString()).isEqualTo(createValue(1));
   }
 
+  @Test
+  void feedsMarkLostValues() throws Exception {
+    loseNotes();
+    checkLoss();
+
+    assertThat(runCommand("feed", "read", "changes").text())
+        .contains("\"value_lost\":true", createValue(2))
+        .doesNotContain(createValue(0), createValue(1));
+    assertThat(runCommand("feed", "create", "snapshot", "--snapshot").status()).isZero();
+    assertThat(runCommand("feed", "read", "snapshot").text())
+        .contains("omits a lost value", "\"note/0\"", "\"note/1\"", createValue(2));
+  }
+
   private void loseNotes() throws Exception {
     cluster = new TestCluster(directory.resolve("cluster"), NODE_COUNT, /* shardCount= */ 1);
     cluster.start();
+    assertThat(runCommand("feed", "create", "changes").status()).isZero();
     damageNotesOnAllNodes();
     while (cluster.processes.fetchStatus().shards().getFirst().damagedNodeIds().size()
         < NODE_COUNT) {

@@ -67,6 +67,9 @@ class StandbySimulationTest {
   private static final class PrimaryRun {
     private static final Duration FAULT_GAP = Duration.ofMillis(400);
 
+    /** The smallest limit of requests in a random cluster is 4. */
+    private static final int FINAL_CONCURRENCY = 3;
+
     /** At the start, under load, and after the fence. */
     final List<Backup> backups = new ArrayList<>();
 
@@ -128,7 +131,7 @@ class StandbySimulationTest {
       cluster.waitFor(sessions);
       cluster.waitFor(
           FinalPhase.completeHistory(
-              cluster.getHistory(), application, cluster.getEvents()::schedule, 8));
+              cluster.getHistory(), application, cluster.getEvents()::schedule, FINAL_CONCURRENCY));
       backups.forEach(new BackupWorkload(cluster, random)::checkBackup);
       CheckResult result = cluster.checkHistory();
       assertThat(result.isValidAndComplete()).as(result::formatReport).isTrue();

@@ -30,7 +30,7 @@ final class Drill implements AutoCloseable {
   private static final Duration REBUILD_DELAY = Duration.ofSeconds(5);
 
   /** Exceeds the backoff of a slow node. The loop of the viral counter may lead little for good. */
-  private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(50);
 
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
 
@@ -159,7 +159,7 @@ final class Drill implements AutoCloseable {
             .orElse(0));
   }
 
-  /** Waits until each node leads half as many groups as the average, or for RETURN_TIMEOUT. */
+  /** Waits until each node leads a third of the average, or for RETURN_TIMEOUT. */
   void waitForReturnOfLeaders() throws InterruptedException {
     Instant deadline = Instant.now().plus(RETURN_TIMEOUT);
     while (Instant.now().isBefore(deadline) && !hasEvenLeaders(cluster.fetchStatus())) {
@@ -170,7 +170,7 @@ final class Drill implements AutoCloseable {
   private static boolean hasEvenLeaders(ClusterStatus status) {
     var counts =
         listMembers(status).stream().mapToInt(NodeSummary::leaderCount).summaryStatistics();
-    return 2 * counts.getMin() >= counts.getAverage();
+    return 3 * counts.getMin() >= counts.getAverage();
   }
 
   @Override

@@ -195,6 +195,11 @@ public final class DrillCommand implements Callable<Integer> {
     Instant recoveryTime = Instant.now();
     printProgress(">>> The cluster has recovered");
     drill.waitForReturnOfLeaders();
+    if (event == DrillEvent.POWER_CUT) {
+      // The rate must also stay up beyond its limit.
+      Instant limitTime = steps.times().getLast().plus(DrillResult.MAX_POWER_CUT_RECOVERY);
+      Thread.sleep(Duration.between(Instant.now(), limitTime));
+    }
     Thread.sleep(DrillResult.MAX_RECOVERY.plus(WARM_UP));
     Instant endTime = Instant.now();
     Files.createFile(stopFile);

@@ -36,12 +36,12 @@ record DrillResult(
     boolean passed) {
   static final Duration BASELINE = Duration.ofSeconds(5);
   static final Duration MAX_RECOVERY = Duration.ofSeconds(5);
+  static final Duration MAX_POWER_CUT_RECOVERY = Duration.ofSeconds(20);
   static final String HEADER =
       "Event         Target  Node  Took s  Failed saves  Longest pause ms  p99 before ms  Worst p99 ms  Recovery s  Rate back s  Ready s";
 
   private static final long MAX_PAUSE_MILLIS = 1_000;
   private static final Duration MAX_RESTART_TIME = Duration.ofSeconds(10);
-  private static final Duration MAX_POWER_CUT_RECOVERY = Duration.ofSeconds(20);
   private static final double RECOVERED_RATE_SHARE = 0.9;
   private static final int RATE_WINDOW_SECONDS = 3;
   private static final int COMMIT_ROUND_TRIP_COUNT = 4;

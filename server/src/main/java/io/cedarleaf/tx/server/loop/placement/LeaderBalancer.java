@@ -325,12 +325,18 @@ public final class LeaderBalancer implements LoopComponent {
   }
 
   /**
-   * Starts up to maxCount transfers, the most expensive leader first. filter gets a leader and the
-   * ID of a successor.
+   * Starts up to maxCount transfers, the most expensive shard first and the oracle last. filter
+   * gets a leader and the ID of a successor.
    */
   private void evacuateLeaders(BiPredicate<ReplicaDriver, Integer> filter, int maxCount) {
+    List<ReplicaDriver> leaders = new ArrayList<>(listLeaders().reversed());
+    // A new oracle starts up to 2 s ahead of its clock. Until that has caught up, it cannot skip
+    // the
+    // read ceiling of a shard whose leader changes.
+    int metadataGroup = context.getShardMap().getMetadataGroup();
+    leaders.sort(Comparator.comparing(replica -> replica.getGroup() == metadataGroup));
     int count = 0;
-    for (ReplicaDriver replica : listLeaders().reversed()) {
+    for (ReplicaDriver replica : leaders) {
       for (int nodeId : listSuccessors(replica)) {
         if (count < maxCount
             && filter.test(replica, nodeId)

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
@@ -17,6 +18,7 @@ import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -24,6 +26,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
@@ -201,7 +204,19 @@ class CompressionTest {
     for (Request.Builder request :
         List.of(
             createCommit(id, List.of(step)).toBuilder(),
-            Request.newBuilder().setStage(Steps.createStageRequest(0, List.of(step)).setId(id)))) {
+            Request.newBuilder().setStage(Steps.createStageRequest(0, List.of(step)).setId(id)),
+            Request.newBuilder()
+                .setStage(
+                    Steps.createStageRequest(0, List.of(put(step.getKey(), TEXT), step)).setId(id)),
+            Request.newBuilder()
+                .setMaintenance(
+                    MaintenanceRequest.newBuilder()
+                        .setRestore(
+                            RestoreRequest.newBuilder()
+                                .setLoad(
+                                    BackupPage.newBuilder()
+                                        .addRecords(
+                                            KeyRecord.newBuilder().setValue(step.getValue()))))))) {
       assertThat(executePlain(request.setHasEnvelopes(true).build()).getRefusal().getMessage())
           .contains("a compressed value is malformed");
     }

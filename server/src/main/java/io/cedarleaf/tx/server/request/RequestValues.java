@@ -47,11 +47,25 @@ public final class RequestValues {
     }
     // mutation envelope-verification: replace condition with `false`
     if (request.hasEnvelopes()) {
+      verifyEnvelopes(request);
+    }
+    return 0;
+  }
+
+  private static void verifyEnvelopes(RequestView request) {
+    if (request.getBodyCase() != Request.BodyCase.STAGE) {
       var _ =
           MessageValues.sumEnvelopes(
               request.decodeRequest(), value -> ValueEnvelope.decodeValue(value).size());
+      return;
     }
-    return 0;
+    // Unlike decodeValue, the digester allocates nothing.
+    StepDigester digester = DIGESTER.get();
+    digester.hashStep(request.getStage().getStep());
+    ViewList<StepView> steps = request.getStage().getFollowingSteps();
+    for (int index = 0; index < steps.getDecodedCount(); index++) {
+      digester.hashStep(steps.get(index));
+    }
   }
 
   private static long sumPlainSizes(RequestView request) {

@@ -23,13 +23,15 @@ import java.security.MessageDigest;
  */
 public final class StepDigester {
   private static final int SHA256_BYTES = 32;
+  private static final int SCRATCH_BYTES = 32 << 10;
   private static final int HEADER_BYTES = 5 * Integer.BYTES + 4 * Long.BYTES;
 
   private final MessageDigest stepHash = Checksums.createSha256();
   private final MessageDigest listHash = Checksums.createSha256();
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private final byte[] hash = new byte[SHA256_BYTES];
-  private final byte[] scratch = new byte[64 << 10];
+  private final byte[] storedScratch = new byte[SCRATCH_BYTES];
+  private final byte[] plainScratch = new byte[SCRATCH_BYTES];
 
   /** A malformed envelope counts as a plain value, so a damaged step has another digest. */
   public ByteString computeDigest(Step step) {
@@ -39,10 +41,7 @@ public final class StepDigester {
     // A view needs a serialized copy, so the value bypasses it.
     StepView fields = StepView.copyOf(step.toBuilder().clearValue().build());
     ByteString value = step.getValue();
-    byte[] array =
-        value.size() <= scratch.length && !ValueEnvelope.isEnvelope(value)
-            ? scratch
-            : new byte[value.size()];
+    byte[] array = selectArray(storedScratch, value.size());
     value.copyTo(array, 0);
     try {
       hashStoredStep(fields, array, 0, value.size());
@@ -66,8 +65,7 @@ public final class StepDigester {
       if (step.getOperation() == Operation.STAGED) {
         updateHash(listHash, step.getDigest());
       } else {
-        ByteRange value = step.getValue();
-        hashStoredStep(step, value.getArray(), value.getOffset(), value.getLength());
+        hashStep(step);
         listHash.update(hash, 0, Limits.DIGEST_BYTES);
       }
     }
@@ -75,11 +73,21 @@ public final class StepDigester {
     return Longs.fromByteArray(hash) | 1;
   }
 
+  /** Throws {@link InvalidRequestException} if step has a malformed envelope. */
+  public void hashStep(StepView step) {
+    ByteRange value = step.getValue();
+    hashStoredStep(step, value.getArray(), value.getOffset(), value.getLength());
+  }
+
+  private static byte[] selectArray(byte[] scratch, int sizeBytes) {
+    return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
+  }
+
   private void hashStoredStep(StepView step, byte[] value, int offset, int length) {
     // mutation envelope-fingerprint: replace condition with `false`
     if (step.getOperation() == Operation.PUT && ValueEnvelope.isEnvelope(value, offset, length)) {
       int plainSize = ValueEnvelope.validateHeader(value, offset, length);
-      byte[] plain = plainSize <= scratch.length ? scratch : new byte[plainSize];
+      byte[] plain = selectArray(plainScratch, plainSize);
       ValueEnvelope.decodeEnvelope(value, offset, length, plain);
       hashPlainStep(step, plain, 0, plainSize);
     } else {

@@ -15,7 +15,9 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** The random choices of one session. Most steps fit the last record read, so that many commit. */
@@ -175,8 +177,15 @@ final class StepGenerator {
     if (drawPercent(2)) {
       return ByteString.EMPTY;
     }
-    String padding = drawPercent(2) ? "x".repeat(random.nextInt(MAX_VALUE_BYTES)) : "";
+    String padding = drawPercent(2) ? createPadding(random.nextInt(MAX_VALUE_BYTES)) : "";
     return ByteString.copyFromUtf8(sessionIndex + "." + ++valueCount + padding);
+  }
+
+  /** The Java client compresses hexadecimal digits, but not one repeated character. */
+  private static String createPadding(int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(length).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes).substring(0, length);
   }
 
   private Step drawWrite(Key key, RecordKind kind, KeyRecord record) {

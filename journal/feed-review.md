@@ -52,6 +52,17 @@ If all disks return to old copies, the feed still exists, and the backup continu
 | A damaged full backup blocked its times, although an older one could restore them | It is still refused, since the damage must be noticed, but the error says which directory to move away |
 | An abort from a change file has its status and reason, but no conflicts or message | Kept, and documented. Those name keys, and a cluster erases them after an hour |
 
+## Later runs
+
+Each ran once, on three real nodes, on a 32-core machine with a load average of 60 to 130.
+
+| Run | Result |
+|---|---|
+| `cedartx faults --duration 3m --rate 300 --shards 12 --seed 3`, whose checker verifies a feed with restarting consumers | All 11 kinds of fault, 14 faults. The history of 251,038 calls and 58,375 commits was valid |
+| `ContinuousBackupTest` with `-Dbackup.restoreCount=20 -Dbackup.killCount=6` | All 20 random times were restored into clusters and equaled the history, and no resent ID applied twice |
+| A feed without a consumer and with a maximum lag of 24 h, on 512 MiB tmpfs disks, under 1,500 saves/s for 420 s | The disks grew to about 390 MiB, the feed expired after about 170 s, and they fell to 250 MiB. Of 632,504 saves the cluster refused or aborted none. The generator dropped 364 in its first second, for lack of idle users. A value that was deleted at the start was in no file at the end |
+| Two values that are damaged on all replicas, and given up (`LostValueTest.feedsMarkLostValues`) | The feed stays active, and marks both with `value_lost`. A new feed's snapshot names their keys |
+
 ## Not tested
 
-Object stores, the Java and TypeScript feed clients, the PostgreSQL example, lost values in a feed, full disks, accepted losses and deletion by `--keep`. The rights of tokens were only compared with `Permission`, which matches the documentation.
+The Java and TypeScript feed clients, the PostgreSQL example, and a recovery that loses commits. The rights of tokens were only compared with `Permission`, which matches the documentation.

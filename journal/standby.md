@@ -41,3 +41,11 @@ The plan refused final records when they are applied. That needs a new result fo
 A switchover is two commands, since the clusters have different credentials, and one machine may not reach both. Nothing fences the old primary automatically when it returns. A mark in the archive could, but then promoting a test standby would stop production.
 
 The backup writes one empty file after the last change, so that `fence` need not wait 10 s for the next idle file.
+
+## Tests
+
+The simulation runs the server's side and `ChangeWindow`, but has its own driver, since the command's uses threads. `StandbyClusterTest` covers that driver. The one failure in the first 250 further seeds was the test's own: it sent 8 final requests at once to a cluster with a limit of 4.
+
+One run on real processes had transactions of 32 MiB, a range deletion of 60,000 keys with 9,999 adds into the range, 300 range deletions in a row, values with a TTL and compressed values. After a switchover from 4 shards to 1, the exports of both clusters were equal.
+
+`bin/cedartx` ran all short commands without the optimizing compiler. That included the continuous backup, which hashes every byte with SHA-256, so these commands now have it. The gain was not measured by itself.

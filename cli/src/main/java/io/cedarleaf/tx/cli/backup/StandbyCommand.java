@@ -128,7 +128,8 @@ public final class StandbyCommand {
             "the cluster's shards are being split, so nothing was changed; wait until that has ended");
       }
       long end = archive.readNewestFile().end();
-      if (connection.fetchTimestamp() - end > Timestamps.toInterval(MAX_ARCHIVE_LAG)) {
+      boolean isFenced = findHighestEpoch(connection) % 2 == 1;
+      if (!isFenced && connection.fetchTimestamp() - end > Timestamps.toInterval(MAX_ARCHIVE_LAG)) {
         throw new CommandException(
             "%s is more than %d s behind, so nothing was changed; start 'cedartx backup --continuous', and let it catch up"
                 .formatted(archive.target(), MAX_ARCHIVE_LAG.toSeconds()));
@@ -168,14 +169,18 @@ public final class StandbyCommand {
     }
   }
 
+  private static long findHighestEpoch(ClusterConnection connection)
+      throws IOException, InterruptedException {
+    return connection.describeShards().stream()
+        .mapToLong(MaintenanceState::getFenceEpoch)
+        .max()
+        .orElseThrow();
+  }
+
   /** Each change has a higher epoch, so a delayed request of an earlier one has no effect. */
   private static void setFence(ClusterConnection connection, boolean isFenced)
       throws IOException, InterruptedException {
-    long highestEpoch =
-        connection.describeShards().stream()
-            .mapToLong(MaintenanceState::getFenceEpoch)
-            .max()
-            .orElseThrow();
+    long highestEpoch = findHighestEpoch(connection);
     long epoch = highestEpoch + ((highestEpoch % 2 == 1) == isFenced ? 0 : 1);
     if (epoch != 0
         && connection.broadcast(MaintenanceRequest.newBuilder().setRaiseFenceEpoch(epoch)).stream()

@@ -40,6 +40,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -183,6 +184,10 @@ class ContinuousBackupTest {
         cluster.kill();
         runShell("rm -r source && cp -a copy source");
         cluster.start(LocalCluster.START_TIMEOUT);
+        long previousEnd = listContent().getEnd();
+        // The timestamps of the discarded history can be slightly ahead of the clock.
+        Conditions.waitUntil(
+            WAIT_TIMEOUT, () -> Instant.now().isAfter(CommitTimes.toInstant(previousEnd)));
         addOne(cluster);
         long timestamp = addOne(cluster);
         if (intervalCount == 3) {

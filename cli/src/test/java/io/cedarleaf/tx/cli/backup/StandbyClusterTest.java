@@ -80,9 +80,9 @@ class StandbyClusterTest {
   @Test
   void promotionAfterTheLossOfThePrimaryHasWholeTransactions() throws Exception {
     runOn(primary, "standby", "follow", archive).assertFailure("names the primary");
-    assertThat(runOn(standby, "add", "counter", "--delta=1", "--timeout=1s").output())
-        .contains("standby promote");
-    assertThat(runOn(standby, "status").output()).contains("Standby: ");
+    assertWriteIsRefused(standby, "standby promote");
+    Conditions.waitUntil(
+        WAIT_TIMEOUT, () -> runOn(standby, "status").output().contains("Standby: "));
     BackupProcess secondFollower = startCommand("follow");
     standby.kill();
     follower.restart();
@@ -126,8 +126,7 @@ class StandbyClusterTest {
     primary.start(LocalCluster.START_TIMEOUT);
     stopLoad();
 
-    assertThat(runOn(primary, "add", "counter", "--delta=1", "--timeout=5s").output())
-        .contains("is fenced");
+    assertWriteIsRefused(primary, "is fenced");
     assertThat(outcomesBySave.values())
         .allMatch(outcome -> outcome.getCommitTimestamp() <= timestamp);
     checkSaves(timestamp);
@@ -155,6 +154,19 @@ class StandbyClusterTest {
       }
     }
     assertThat(countWholeSaves()).isEqualTo(committedCount);
+  }
+
+  /** A request that times out has another message, but none may commit. */
+  private static void assertWriteIsRefused(LocalCluster cluster, String expectedText)
+      throws Exception {
+    Conditions.waitUntil(
+        WAIT_TIMEOUT,
+        () -> {
+          BackupFixture.Result result =
+              runOn(cluster, "add", "counter", "--delta=1", "--timeout=1s");
+          assertThat(result.exitCode()).isNotZero();
+          return result.output().contains(expectedText);
+        });
   }
 
   private static boolean isCommittedUpTo(Outcome outcome, long timestamp) {

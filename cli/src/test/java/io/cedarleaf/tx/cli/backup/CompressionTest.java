@@ -403,9 +403,9 @@ class CompressionTest {
         .isEqualTo(TransactionStatus.COMMITTED);
   }
 
+  /** After a slow send and a resend, the refusal becomes the cause of an unknown outcome. */
   private static void assertLimitExceeded(Response response) {
-    assertThat(response.getRefusal().getCode())
-        .as("%s", response.getRefusal())
-        .isEqualTo(RefusalCode.LIMIT_EXCEEDED);
+    assertThat(response.getRefusal().getMessage() + response.getOutcome().getMessage())
+        .containsPattern("limit (is|of) " + Limits.MAX_TRANSACTION_BYTES);
   }
 }

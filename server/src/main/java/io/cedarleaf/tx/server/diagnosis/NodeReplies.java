@@ -87,7 +87,11 @@ public record NodeReplies(
           renumbered.put(nodeId, copy.build());
         });
     return new NodeReplies(
-        map.toBuilder().clearMetadataGroup().build(), renumbered, failures, unreachableIds);
+        map.toBuilder().clearMetadataGroup().build(),
+        renumbered,
+        failures,
+        unreachableIds,
+        partitionedIds);
   }
 
   public List<Integer> listAllGroups() {

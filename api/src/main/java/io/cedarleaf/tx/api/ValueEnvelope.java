@@ -2,14 +2,9 @@ package io.cedarleaf.tx.api;
 
 import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 
 /**
  * The stored form of a put's value is the plain value or an envelope: MAGIC, the plain size in four
@@ -22,7 +17,7 @@ public final class ValueEnvelope {
 
   public static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   static final int MIN_COMPRESSED_BYTES = 256;
-  static final int MAX_COMPRESSED_BYTES = 256 << 10;
+  static final int MAX_COMPRESSED_BYTES = ZstdCodec.MAX_PLAIN_BYTES;
 
   /** Bounds the memory and the time that a node spends on each received or stored byte. */
   static final int MAX_RATIO = 16;
@@ -31,13 +26,6 @@ public final class ValueEnvelope {
 
   /** Random samples have 57 distinct values on average, Base64 has 41, and English about 22. */
   private static final int MAX_DISTINCT_SAMPLE_COUNT = 48;
-
-  // Pools, since a thread-local context of each virtual thread would leak native memory.
-  private static final int MAX_IDLE_CONTEXT_COUNT = 16;
-  private static final Queue<ZstdCompressCtx> COMPRESSORS =
-      new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
-  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS =
-      new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
 
   private ValueEnvelope() {}
 
@@ -94,21 +82,16 @@ public final class ValueEnvelope {
     if (size < MIN_COMPRESSED_BYTES || size > MAX_COMPRESSED_BYTES || looksRandom(plain)) {
       return escapeValue(plain);
     }
-    // The capacity is at least ZSTD_compressBound.
-    int capacity = size + size / 128 + 64;
-    byte[] envelope = allocateEnvelope(size, capacity);
-    ZstdCompressCtx idle = COMPRESSORS.poll();
-    ZstdCompressCtx compressor = idle == null ? new ZstdCompressCtx().setLevel(1) : idle;
-    int length =
-        HEADER_BYTES
-            + compressor.compressByteArray(
-                envelope, HEADER_BYTES, capacity, plain.toByteArray(), 0, size);
-    if (!COMPRESSORS.offer(compressor)) {
-      compressor.close();
+    try (ZstdCodec codec = ZstdCodec.acquireCodec()) {
+      ByteBuffer payload = codec.compressValue(plain);
+      int length = HEADER_BYTES + payload.remaining();
+      if (length > size - size / 8 || size > MAX_RATIO * length) {
+        return escapeValue(plain);
+      }
+      byte[] envelope = allocateEnvelope(size, payload.remaining());
+      payload.get(envelope, HEADER_BYTES, payload.remaining());
+      return UnsafeByteOperations.unsafeWrap(envelope);
     }
-    return length <= size - size / 8 && size <= MAX_RATIO * length
-        ? UnsafeByteOperations.unsafeWrap(envelope, 0, length)
-        : escapeValue(plain);
   }
 
   /** Throws {@link InvalidRequestException} if stored is a malformed envelope. */
@@ -126,7 +109,9 @@ public final class ValueEnvelope {
   public static int validateHeader(byte[] envelope, int offset, int length) {
     int plainSize = getPlainSize(envelope, offset, length);
     Limits.checkLimit(
-        "value size in bytes", Integer.toUnsignedLong(plainSize), Limits.MAX_VALUE_BYTES);
+        "value size in bytes",
+        Integer.toUnsignedLong(plainSize),
+        plainSize == length - HEADER_BYTES ? Limits.MAX_VALUE_BYTES : MAX_COMPRESSED_BYTES);
     // mutation envelope-ratio: replace `(long) MAX_RATIO` with `(long) Integer.MAX_VALUE`
     if (plainSize < length - HEADER_BYTES || plainSize > (long) MAX_RATIO * length) {
       throw createInvalid(
@@ -147,28 +132,15 @@ public final class ValueEnvelope {
       System.arraycopy(envelope, offset + HEADER_BYTES, output, 0, plainSize);
       return;
     }
-    ZstdDecompressCtx idle = DECOMPRESSORS.poll();
-    ZstdDecompressCtx decompressor = idle == null ? new ZstdDecompressCtx() : idle;
-    int actualSize;
-    try {
-      actualSize =
-          decompressor.decompressByteArray(
-              output, 0, plainSize, envelope, offset + HEADER_BYTES, payloadSize);
-    } catch (ZstdException exception) {
-      throw createInvalid("a compressed value is malformed: " + exception.getMessage());
-    } finally {
-      if (!DECOMPRESSORS.offer(decompressor)) {
-        decompressor.close();
-      }
-    }
-    if (actualSize != plainSize) {
-      throw createInvalid(
-          "a compressed value has %d bytes; its header names %d".formatted(actualSize, plainSize));
+    try (ZstdCodec codec = ZstdCodec.acquireCodec()) {
+      codec
+          .decompressValue(envelope, offset + HEADER_BYTES, payloadSize, plainSize)
+          .get(output, 0, plainSize);
     }
   }
 
-  private static byte[] allocateEnvelope(int plainSize, int payloadCapacity) {
-    byte[] envelope = new byte[HEADER_BYTES + payloadCapacity];
+  private static byte[] allocateEnvelope(int plainSize, int payloadSize) {
+    byte[] envelope = new byte[HEADER_BYTES + payloadSize];
     ByteBuffer.wrap(envelope).putLong(MAGIC).putInt(plainSize);
     return envelope;
   }

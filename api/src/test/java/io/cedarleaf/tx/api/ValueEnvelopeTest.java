@@ -75,7 +75,7 @@ class ValueEnvelopeTest {
   @Test
   @DetectsMutation(name = "envelope-ratio", rule = "An envelope expands by a bounded factor.")
   void refusesAnExcessiveRatio() {
-    ByteString envelope = createEnvelope(1 << 20, Zstd.compress(new byte[1 << 20]));
+    ByteString envelope = createEnvelope(1 << 16, Zstd.compress(new byte[1 << 16]));
 
     assertThatThrownBy(() -> ValueEnvelope.decodeValue(envelope))
         .hasMessageContaining("a ratio of at most");
@@ -88,6 +88,15 @@ class ValueEnvelopeTest {
 
     assertThatThrownBy(() -> ValueEnvelope.decodeValue(envelope))
         .isInstanceOf(InvalidRequestException.class);
+  }
+
+  @Test
+  void refusesACompressedValueAboveTheLimit() {
+    ByteString plain = createText(ValueEnvelope.MAX_COMPRESSED_BYTES + 1);
+    ByteString envelope = createEnvelope(plain.size(), Zstd.compress(plain.toByteArray()));
+
+    assertThatThrownBy(() -> ValueEnvelope.decodeValue(envelope))
+        .hasMessageContaining("the limit is " + ValueEnvelope.MAX_COMPRESSED_BYTES);
   }
 
   @Test

@@ -23,6 +23,7 @@ final class Call {
   final ByteString serializedRequest;
   final boolean decidesOutcome;
   final boolean stagesSteps;
+  final boolean readsKeys;
 
   /** The connection for further sends. */
   Connection.Kind connectionKind;
@@ -72,6 +73,7 @@ final class Call {
     this.serializedRequest = serializedRequest;
     decidesOutcome = request.hasCommit() || request.hasGetStatus() || request.hasAbort();
     stagesSteps = request.hasStage();
+    readsKeys = request.hasRead();
     connectionKind = chooseConnectionKind(request, serializedRequest.size());
     transferNanos = serializedRequest.size() * TRANSFER_NANOS_PER_BYTE;
     slot = Router.getSlot(request);

@@ -310,7 +310,7 @@ final class Dispatcher {
       completeCall(call, Responses.createRefusal(RefusalCode.WRONG_CLUSTER, clusterError));
       return;
     }
-    Node node = router.chooseFirstNode(call, nowNanos);
+    Node node = router.chooseFirstNode(call, hotSlots, nowNanos);
     if (node != null && node.getWindow(call).shouldShed(node.getWindow(call).callCount)) {
       completeCall(
           call,

@@ -15,6 +15,9 @@ final class EntryPolicy {
 
   private static final double END_RATIO = 0.8;
 
+  /** Nodes that ask for a shorter delay are not short enough of packets to pay for a hop. */
+  private static final long MIN_ROW_DELAY_NANOS = 8_000_000;
+
   /** A busier client would load the nodes of its row far more than the others. */
   private static final double MAX_REQUEST_RATE_PER_NODE = 2_000;
 
@@ -57,7 +60,7 @@ final class EntryPolicy {
             && rate <= MAX_REQUEST_RATE_PER_NODE * grid.getColumnCount();
     usesRow =
         isSmallClient
-            && delayNanos > 0
+            && delayNanos >= (usesRow ? MIN_ROW_DELAY_NANOS / 2 : MIN_ROW_DELAY_NANOS)
             && NodeGrid.estimateFrameRate(rate, grid.getColumnCount(), delayNanos)
                 < NodeGrid.estimateFrameRate(rate, grid.getNodeCount(), delayNanos)
                     * (usesRow ? END_RATIO : START_RATIO);

@@ -29,8 +29,11 @@ final class HotSlots {
   }
 
   boolean containsPartition(String partition) {
-    Long expiryNanos =
-        expiryNanosBySlot.isEmpty() ? null : expiryNanosBySlot.get(Sharding.getSlot(partition));
+    return !expiryNanosBySlot.isEmpty() && containsSlot(Sharding.getSlot(partition));
+  }
+
+  boolean containsSlot(int slot) {
+    Long expiryNanos = expiryNanosBySlot.get(slot);
     return expiryNanos != null && expiryNanos - clock.getNanoTime() > 0;
   }
 }

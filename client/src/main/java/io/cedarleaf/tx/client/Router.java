@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final long MAX_BATCH_NANOS = 25_000_000;
 
+  /**
+   * From this size on, the reads of a hot counter enter at the other nodes of its leader's column,
+   * which merge equal ones. In a smaller cluster, its leader has not much more load than they do.
+   */
+  private static final int MIN_SPREAD_NODE_COUNT = 9;
+
   private final Map<String, Node> nodesByEndpoint = new HashMap<>();
   private final Map<Integer, Node> nodesById = new TreeMap<>();
   private final List<Node> configuredNodes;
@@ -172,15 +178,16 @@ final class Router {
   }
 
   /** Returns the node for the first send of call, or null if there is none. */
-  @Nullable Node chooseFirstNode(Call call, long nowNanos) {
+  @Nullable Node chooseFirstNode(Call call, HotSlots hotSlots, long nowNanos) {
     Route route = getRoute(call);
-    if (route != null
-        && !route.replicas.isEmpty()
-        && entryPolicy.usesRow(route.replicas.get(0), nowNanos)) {
-      int leaderId = route.replicas.get(0).id;
-      // Only full rows have a node in every column.
-      int row = rowSelector % Math.max(1, grid.getNodeCount() / grid.getColumnCount());
-      Node entry = nodesById.get(grid.getNodeId(row, grid.getColumn(leaderId)));
+    if (route != null && !route.replicas.isEmpty()) {
+      Node leader = route.replicas.get(0);
+      boolean isHotRead =
+          call.readsKeys
+              && members.size() >= MIN_SPREAD_NODE_COUNT
+              && hotSlots.containsSlot(call.slot);
+      Node entry =
+          isHotRead || entryPolicy.usesRow(leader, nowNanos) ? findEntry(leader, isHotRead) : null;
       if (entry != null && entry.isServing()) {
         return entry;
       }
@@ -189,6 +196,17 @@ final class Router {
       }
     }
     return chooseNode(call, null);
+  }
+
+  /** Returns the node of this client's row in the column of leader. */
+  private @Nullable Node findEntry(Node leader, boolean avoidsLeader) {
+    // Only full rows have a node in every column.
+    int rowCount = Math.max(1, grid.getNodeCount() / grid.getColumnCount());
+    int row = rowSelector % rowCount;
+    if (avoidsLeader && row == grid.getRow(leader.id)) {
+      row = (row + 1 + rowSelector / rowCount % (rowCount - 1)) % rowCount;
+    }
+    return nodesById.get(grid.getNodeId(row, grid.getColumn(leader.id)));
   }
 
   /** Takes note that node served call, by forwarding it if hasHint is set. */

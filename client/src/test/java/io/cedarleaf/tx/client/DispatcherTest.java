@@ -13,9 +13,11 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.client.FakeCluster.Send;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -341,6 +344,35 @@ class DispatcherTest {
     cluster.handler = request -> paced;
     cluster.isolatedEndpoints.clear();
     assertThat(sendCommits(client)).endsWith(entry);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, false", "9, true", "16, true"})
+  void sendsOnlyTheReadsOfAHotSlotThroughAnotherNode(int nodeCount, boolean expectsEntry) {
+    cluster.mapResponse = createGridMapResponse(nodeCount);
+    var client = cluster.createClient();
+    cluster.handler = request -> COMMITTED;
+    Request read =
+        Request.newBuilder().setRead(ReadRequest.newBuilder().addKeys(FakeCluster.NOTE)).build();
+    assertThat(sendRequests(client, read)).isEqualTo("n:0");
+
+    int slot = Sharding.getSlot(FakeCluster.NOTE.getPartition());
+    var hinted =
+        COMMITTED.toBuilder().setHotSlot(slot).setLeaderHint(LeaderHint.newBuilder().setNodeId(0));
+    cluster.handler = request -> hinted.build();
+    assertThat(sendRequests(client, read).equals("n:0")).isNotEqualTo(expectsEntry);
+    var scan = ScanRequest.newBuilder().setPartition(FakeCluster.NOTE.getPartition());
+    assertThat(sendRequests(client, Request.newBuilder().setScan(scan).build())).isEqualTo("n:0");
+  }
+
+  /** Sends request ten times, and returns the endpoint of the last send. */
+  private String sendRequests(CedartxClient client, Request request) {
+    for (int count = 0; count < 10; count++) {
+      var response = client.execute(request);
+      cluster.advanceMillis(100);
+      assertThat(response).isCompleted();
+    }
+    return Iterables.getLast(cluster.sends).endpoint();
   }
 
   @Test

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaders follow the measured CPU utilization, and a hot shard stays where it is. */
 class LoadPlacementTest {
@@ -39,13 +41,28 @@ class LoadPlacementTest {
   void movesOtherLeadersAwayFromASaturatedNodeThatSharesItsCore() {
     setCostFactors(COST_FACTOR / 2);
     cluster.getNode(viralNodeId).setCpuCostFactor(COST_FACTOR);
-    shareCore(cluster.getNode(viralNodeId));
+    shareCore(cluster, cluster.getNode(viralNodeId));
     long initialCount = load.getLeaderCount(viralNodeId);
     load.runLoad(15);
 
     assertThat(load.getEventCount("slowness_detected")).isZero();
     assertThat(load.getLeaderCount(viralNodeId)).isLessThan(initialCount - 1);
     assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(viralNodeId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesTheOnlyShardOfASaturatedLoopOnlyIfItSharesItsCore(boolean sharesCore) {
+    var single = new PlacementTestCluster(ClusterConfig.create(3, 1), SAVE_RATE, 1);
+    SimulatedNode leader = single.cluster.getNode(single.cluster.waitForLeader(0));
+    leader.setCpuCostFactor((sharesCore ? 6 : 14) * COST_FACTOR);
+    if (sharesCore) {
+      shareCore(single.cluster, leader);
+    }
+    single.runLoad(8);
+
+    assertThat(single.getEventCount("slowness_detected")).isZero();
+    assertThat(single.cluster.waitForLeader(0) != leader.getId()).isEqualTo(sharesCore);
   }
 
   @Test
@@ -146,10 +163,10 @@ class LoadPlacementTest {
   }
 
   /** Lets node run for under half of the time. */
-  private void shareCore(SimulatedNode node) {
+  private static void shareCore(SimulatedCluster cluster, SimulatedNode node) {
     node.setPaused(true);
     cluster.getEvents().schedule(Duration.ofMillis(50), () -> node.setPaused(false));
-    cluster.getEvents().schedule(Duration.ofMillis(90), () -> shareCore(node));
+    cluster.getEvents().schedule(Duration.ofMillis(90), () -> shareCore(cluster, node));
   }
 
   private void setCostFactors(double factor) {

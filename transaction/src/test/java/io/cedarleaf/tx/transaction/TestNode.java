@@ -7,6 +7,7 @@ import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
 
@@ -100,7 +101,7 @@ final class TestNode implements Environment, StorageEnvironment {
 
   @Override
   public MutableDirectBuffer reserveMessage(
-      int targetId, int loopSelector, int length, boolean isLazy) {
+      int targetId, int loopSelector, int length, Urgency urgency) {
     return cluster.network.reserveMessage(nodeId, targetId, length);
   }
 

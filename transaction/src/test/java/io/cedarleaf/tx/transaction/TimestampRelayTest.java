@@ -62,6 +62,27 @@ class TimestampRelayTest extends Scenario {
   }
 
   @Test
+  void stopsTimingOutOnceSlowRepliesAreUsual() {
+    readWithReplyDelay(/* readCount= */ 30);
+    long timeoutCount = cluster.getEventCount(Event.TIMESTAMP_RELAY_TIMED_OUT);
+    assertThat(timeoutCount).isPositive();
+
+    readWithReplyDelay(/* readCount= */ 10);
+
+    assertThat(cluster.getEventCount(Event.TIMESTAMP_RELAY_TIMED_OUT)).isEqualTo(timeoutCount);
+  }
+
+  private void readWithReplyDelay(int readCount) {
+    for (int count = 0; count < readCount; count++) {
+      Filter reply = network.hold(isTimestampReplyTo(requester));
+      PendingResponse read = startSnapshotRead(requester);
+      cluster.advanceMillis(40);
+      reply.release();
+      read.awaitRecord();
+    }
+  }
+
+  @Test
   void timestampOfLaterRoundFinishesEarlierRound() {
     Filter lostReply = network.hold(isTimestampReplyTo(requester));
     PendingResponse earlierRead = startSnapshotRead(requester);

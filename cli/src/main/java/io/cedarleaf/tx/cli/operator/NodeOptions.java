@@ -107,7 +107,7 @@ final class NodeOptions {
       paramLabel = "COUNT",
       description =
           "Event loops, fixed when the data directory is created. Default: one for every two"
-              + " cores, at most 4.")
+              + " cores, or for every four with 16 peers or more; at most 4.")
   private @Nullable Integer loopCount;
 
   @Option(
@@ -120,7 +120,7 @@ final class NodeOptions {
       names = "--max-frame-rate",
       paramLabel = "COUNT",
       description =
-          "Frames per second to and from 32 or more other nodes, above which messages may wait to"
+          "Frames per second to and from five or more other nodes, above which messages may wait to"
               + " share a frame. Needs no tuning. Default: 1500 for each core.")
   private @Nullable Integer maxFrameRate;
 

@@ -235,6 +235,6 @@ public final class MetadataLoader {
   private int chooseLoopCount() {
     return requireNonNullElseGet(
         config.loopCount(),
-        () -> NodeConfig.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors()));
+        () -> config.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors()));
   }
 }

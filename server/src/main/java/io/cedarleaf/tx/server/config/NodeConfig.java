@@ -69,6 +69,7 @@ public record NodeConfig(
   public static final int DEFAULT_FRAME_RATE_PER_CORE = 1_500;
 
   private static final int MAX_DEFAULT_LOOP_COUNT = 4;
+  private static final int MIN_LARGE_NODE_COUNT = 16;
 
   /** The HOST:PORT that others connect to, and the one that the node listens on. */
   public record Endpoint(String advertisedAddress, String bindAddress) {
@@ -133,9 +134,14 @@ public record NodeConfig(
     }
   }
 
-  /** Returns one loop for every two cores, because disk and client threads need the others. */
-  public static int computeDefaultLoopCount(int coreCount) {
-    return Math.clamp(coreCount / 2, 1, MAX_DEFAULT_LOOP_COUNT);
+  /**
+   * Returns one loop for every two cores, because disk and client threads need the others. Each
+   * loop has its own link to every node, so a large cluster has half as many. See
+   * journal/growth.md.
+   */
+  public int computeDefaultLoopCount(int coreCount) {
+    return Math.clamp(
+        coreCount / (peers.size() < MIN_LARGE_NODE_COUNT ? 2 : 4), 1, MAX_DEFAULT_LOOP_COUNT);
   }
 
   public List<String> listAdvertisedHosts() {

@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.server.grpc;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -54,6 +56,12 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
   private static final int MEMORY_RETRY_MILLIS = 5;
   private static final long PROGRESS_INTERVAL_NANOS = 100_000_000;
 
+  /** Responses keep the interval that their loop asks of the client, up to this. */
+  private static final int MAX_RESPONSE_INTERVAL_MICROS = 8_000;
+
+  /** Responses go this much early rather than have a timer. */
+  private static final long TIMER_SLACK_NANOS = 1_000_000;
+
   /** Longer than it takes {@link CallMemory} to abort stalled calls. */
   private static final int MEMORY_TIMEOUT_MILLIS = 10_000;
 
@@ -88,6 +96,10 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
 
   /** Set once no further request will be read. The call ends when all are answered. */
   private @Nullable Status endStatus;
+
+  /** When responses were last sent. The first ones never wait. */
+  private volatile long sentNanos =
+      System.nanoTime() - MICROSECONDS.toNanos(MAX_RESPONSE_INTERVAL_MICROS);
 
   private long requestCount;
   private int memoryWaitMillis;
@@ -162,7 +174,13 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
     backlog.addResponse(mustWithhold(response) ? response.replaceBody(WITHHELD) : response);
     if (!sendScheduled.get() && sendScheduled.compareAndSet(false, true)) {
       long startNanos = System.nanoTime();
-      afterTurn.execute(() -> callThread.execute(() -> sendResponses(startNanos)));
+      int intervalMicros = Math.min(response.getBatchDelayMicros(), MAX_RESPONSE_INTERVAL_MICROS);
+      long waitNanos = sentNanos + MICROSECONDS.toNanos(intervalMicros) - startNanos;
+      if (waitNanos > TIMER_SLACK_NANOS) {
+        var _ = callThread.schedule(() -> sendResponses(startNanos), waitNanos, NANOSECONDS);
+      } else {
+        afterTurn.execute(() -> callThread.execute(() -> sendResponses(startNanos)));
+      }
     }
   }
 
@@ -284,6 +302,7 @@ public final class RequestStream implements Subscriber<HttpObject>, ResponseRece
   }
 
   private void sendResponses(long firstResponseNanos) {
+    sentNanos = System.nanoTime();
     sendScheduled.set(false);
     writeMessages();
     stageMetrics.recordStage(CommitStage.REPLY, System.nanoTime() - firstResponseNanos);

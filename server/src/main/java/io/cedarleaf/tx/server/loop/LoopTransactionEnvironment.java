@@ -15,6 +15,7 @@ import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.SlowCommitLog;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import java.util.function.BooleanSupplier;
 import org.agrona.MutableDirectBuffer;
 
@@ -128,14 +129,14 @@ final class LoopTransactionEnvironment implements Environment {
 
   @Override
   public MutableDirectBuffer reserveMessage(
-      int nodeId, int loopSelector, int length, boolean isLazy) {
+      int nodeId, int loopSelector, int length, Urgency urgency) {
     if (nodeId == identity.nodeId()) {
       return localFrames.reserveRecord(RecordKind.TRANSACTION, loopSelector, length);
     }
-    FrameBatcher.Urgency urgency = FrameBatcher.Urgency.NORMAL;
-    if (isLazy && load.isBusy()) {
+    if (urgency == Urgency.LAZY && load.isBusy()) {
       context.countEvent(LoopEvent.MESSAGE_DEFERRED);
-      urgency = FrameBatcher.Urgency.LAZY;
+    } else if (urgency == Urgency.LAZY) {
+      urgency = Urgency.NORMAL;
     }
     return frameBatcher.reserveRecord(
         nodeId, RecordKind.TRANSACTION, loopSelector, length, urgency);

@@ -51,6 +51,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -113,6 +114,34 @@ class RequestStreamTest {
     call.sendBatch(List.of());
 
     assertThat(call.readToEnd()).extracting(Response::getRequestId).containsExactly(7L);
+  }
+
+  @Test
+  void sendsEveryPacedResponseInOrderAndThenCompletes() throws Exception {
+    int responseCount = 200;
+    TestCall call =
+        startCall(
+            "identity",
+            (_, receiver) -> {
+              Thread.startVirtualThread(
+                  () -> {
+                    for (int id = 0; id < responseCount; id++) {
+                      ClientResponse response =
+                          new ClientResponse()
+                              .reset(id, Request.BodyCase.COMMIT)
+                              .setMessage(Response.getDefaultInstance());
+                      response.setBatchDelayMicros(20_000);
+                      receiver.acceptResponse(response, Runnable::run);
+                      LockSupport.parkNanos(100_000);
+                    }
+                  });
+              return responseCount;
+            });
+    call.sendBatch(List.of());
+
+    assertThat(call.readToEnd())
+        .extracting(Response::getRequestId)
+        .containsExactlyElementsOf(LongStream.range(0, responseCount).boxed().toList());
   }
 
   @Test

@@ -200,7 +200,11 @@ public final class ClientResponse {
     return this;
   }
 
-  void setBatchDelayMicros(int delayMicros) {
+  public int getBatchDelayMicros() {
+    return batchDelayMicros;
+  }
+
+  public void setBatchDelayMicros(int delayMicros) {
     batchDelayMicros = delayMicros;
   }
 

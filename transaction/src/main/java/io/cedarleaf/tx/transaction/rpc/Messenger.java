@@ -5,6 +5,7 @@ import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import io.cedarleaf.tx.transaction.sbe.CallHeaderEncoder;
 import io.cedarleaf.tx.transaction.sbe.CommitCallEncoder;
 import io.cedarleaf.tx.transaction.sbe.CommittedReplyEncoder;
@@ -144,7 +145,8 @@ public final class Messenger {
   public MutableDirectBuffer reserveCall(
       int nodeId, int group, long callId, MessageType type, int bodyLength, boolean isLazy) {
     int length = TransactionMessage.BODY_OFFSET + bodyLength;
-    MutableDirectBuffer buffer = environment.reserveMessage(nodeId, group, length, isLazy);
+    MutableDirectBuffer buffer =
+        environment.reserveMessage(nodeId, group, length, isLazy ? Urgency.LAZY : getUrgency(type));
     writeCallHeader(buffer, group, callId, type);
     return buffer;
   }
@@ -175,9 +177,17 @@ public final class Messenger {
     int length = TransactionMessage.BODY_OFFSET + bodyLength;
     MutableDirectBuffer buffer =
         environment.reserveMessage(
-            responder.nodeId(), responder.loopIndex(), length, /* isLazy= */ false);
+            responder.nodeId(), responder.loopIndex(), length, getUrgency(type));
     writeReplyHeader(buffer, responder, type);
     return buffer;
+  }
+
+  /** A timestamp request is a batch already, and its route has an interval of its own. */
+  private static Urgency getUrgency(MessageType type) {
+    return switch (type) {
+      case GET_TIMESTAMP, TIMESTAMP, RELAY_TIMESTAMP, RELAYED_TIMESTAMP -> Urgency.IMMEDIATE;
+      default -> Urgency.NORMAL;
+    };
   }
 
   private void writeCallHeader(

@@ -65,8 +65,6 @@ public interface Environment {
    * Sends a message, which may be lost, delayed or duplicated, to loop {@code loopSelector %
    * loopCount} of nodeId. Returns its length uninitialized bytes, which the caller must fill before
    * it reserves another message. nodeId may be this node; delivery then also happens later.
-   *
-   * @param isLazy the message may wait to share a packet with a later one
    */
-  MutableDirectBuffer reserveMessage(int nodeId, int loopSelector, int length, boolean isLazy);
+  MutableDirectBuffer reserveMessage(int nodeId, int loopSelector, int length, Urgency urgency);
 }

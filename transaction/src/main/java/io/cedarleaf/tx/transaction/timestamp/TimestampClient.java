@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -23,7 +26,18 @@ import org.agrona.collections.IntArrayList;
  */
 public final class TimestampClient {
   private static final int MAX_ROUND_COUNT = 16;
-  private static final long RESEND_TIMEOUT_MILLIS = 20;
+  private static final long MIN_RESEND_TIMEOUT_MILLIS = 20;
+
+  /**
+   * In a cluster with relays, the resend timeout is at least this multiple of a round's mean
+   * duration.
+   */
+  private static final int RESEND_TIMEOUT_ROUNDS = 3;
+
+  /** A longer round, as in an election, counts as this long. */
+  private static final long MAX_ROUND_NANOS = MILLISECONDS.toNanos(40);
+
+  private static final int SMOOTHING_ROUND_COUNT = 32;
 
   /** A loop that has client requests asks the oracle at least this often. */
   private static final long CHECK_INTERVAL_MILLIS = 100;
@@ -40,6 +54,7 @@ public final class TimestampClient {
 
     final TimestampQuorum quorum = new TimestampQuorum();
     long callId;
+    long sentNanos;
 
     /** One reply per loop suffices, because it also ends that loop's earlier rounds. */
     void addRequester(Responder responder) {
@@ -70,6 +85,7 @@ public final class TimestampClient {
   private long nextRoundNanos;
   private boolean turnRequested;
   private long resendNanos;
+  private long meanRoundNanos;
   private long nextCheckNanos;
   private long isolationNanos;
   private volatile boolean isolated;
@@ -190,6 +206,7 @@ public final class TimestampClient {
       restartTimers();
     }
     nextRound.callId = context.allocateCallId();
+    nextRound.sentNanos = context.getNowNanos();
     sender.sendRequest(nextRound.callId);
     sentRounds.add(nextRound);
     nextRound = freeRounds.isEmpty() ? new Round() : freeRounds.removeLast();
@@ -255,6 +272,8 @@ public final class TimestampClient {
   /** The timestamp of answered is new enough for the earlier rounds too, but not for later ones. */
   private void finishRounds(Round answered, long oracleTimestamp) {
     learnTimestamp(oracleTimestamp);
+    long roundNanos = Math.min(context.getNowNanos() - answered.sentNanos, MAX_ROUND_NANOS);
+    meanRoundNanos += (roundNanos - meanRoundNanos) / SMOOTHING_ROUND_COUNT;
     restartTimers();
     isolated = false;
     // mutation transaction-timestamp-later-round: replace condition with `!sentRounds.isEmpty()`
@@ -295,6 +314,10 @@ public final class TimestampClient {
   /** Few nodes ask the oracle itself, so they can look for its new leader at the full rate. */
   private long computeResendNanos() {
     int factor = sender.getRoute().relayIds().isEmpty() ? 1 : context.getIntervalFactor();
-    return context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS * factor);
+    long measuredMillis =
+        sender.getRoute().isPaced()
+            ? NANOSECONDS.toMillis(RESEND_TIMEOUT_ROUNDS * meanRoundNanos)
+            : 0;
+    return context.getDeadlineNanos(Math.max(MIN_RESEND_TIMEOUT_MILLIS * factor, measuredMillis));
   }
 }

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -167,7 +168,7 @@ public final class ChunkSender implements LoopComponent {
             RecordKind.CHUNK,
             record.target,
             ChunkHeader.SIZE_BYTES + sizeBytes,
-            FrameBatcher.Urgency.IMMEDIATE);
+            Urgency.IMMEDIATE);
     new ChunkHeader(
             context.getIdentity().loopIndex(),
             queue.window.addChunk(sizeBytes, nowNanos),

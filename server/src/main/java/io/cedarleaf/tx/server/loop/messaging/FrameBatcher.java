@@ -20,6 +20,7 @@ import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,16 +35,6 @@ import org.jspecify.annotations.Nullable;
  * which its most urgent message is due.
  */
 public final class FrameBatcher implements LoopComponent {
-  /** When a record is due. */
-  public enum Urgency {
-    /** At the end of this turn. */
-    IMMEDIATE,
-    /** Once the link's interval has passed. */
-    NORMAL,
-    /** After a timeout, so that it usually shares a frame. */
-    LAZY
-  }
-
   /** The age of the events that a new link has not had. */
   private static final long NEVER_NANOS = HOURS.toNanos(1);
 

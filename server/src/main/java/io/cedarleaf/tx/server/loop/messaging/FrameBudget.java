@@ -13,39 +13,47 @@ import java.util.Map;
  * Decides how long a message may wait to share a frame, and whether it shares more frames on two
  * hops through the {@link NodeGrid}. Turns alone batch little when a loop has many peers.
  *
- * <p>The delay rises while the loop exceeds its frame rate, but only to a few measured round trips.
- * Where packets are cheap, round trips stay short, and so does the delay. Where they saturate a
- * core, a tunnel or a host, its queue lengthens them. The rate itself rises while the node has CPU
- * time to spare. See journal/frame-pacing.md.
+ * <p>The delay rises while the loop exceeds its frame rate, but only to a multiple of the measured
+ * round trip. Where packets are cheap, round trips stay short, and so does the delay. Where they
+ * saturate a core, a tunnel or a host, its queue lengthens them. The multiple falls while the node
+ * has CPU time to spare. See journal/frame-pacing.md and journal/growth.md.
  */
 public final class FrameBudget implements LoopComponent {
   static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(24);
   private static final long MIN_DELAY_NANOS = MICROSECONDS.toNanos(250);
   private static final int MAX_DELAY_ROUND_TRIPS = 8;
+  private static final double MIN_DELAY_ROUND_TRIPS = 0.25;
 
   /** Two hops begin once they need this fraction of the direct frames, and end above the next. */
-  private static final double AGGREGATION_START_RATIO = 0.75;
+  private static final double AGGREGATION_START_RATIO = 0.85;
 
-  private static final double AGGREGATION_END_RATIO = 0.9;
+  private static final double AGGREGATION_END_RATIO = 1;
 
   /**
-   * With fewer peers than the maximum, turns batch by themselves as the load grows, and a delay
-   * only adds latency. The permitted rate rises in proportion, down to the minimum.
+   * With so few peers, turns batch by themselves as the load grows, so the frame rate is higher.
    */
-  private static final int MAX_PEER_COUNT = 32;
+  private static final int MAX_SMALL_NODE_COUNT = 5;
 
-  private static final int MIN_PEER_COUNT = 4;
+  private static final int SMALL_CLUSTER_RATE_FACTOR = 8;
   private static final int SMOOTHING_TICKS = 16;
 
-  /** The frame rate rises below this CPU utilization, and falls above the next. */
+  /** The limit of the delay falls below this CPU utilization, and rises above the next. */
   private static final double SPARE_UTILIZATION = 0.7;
 
   private static final double SHORT_UTILIZATION = 0.85;
-  private static final double RATE_INCREASE = 1.1;
-  private static final double RATE_DECREASE = 0.5;
+  private static final double FAST_LIMIT_FACTOR = 1.5;
+  private static final double SLOW_LIMIT_FACTOR = 1.2;
+
+  /**
+   * The limit needs a second to fall from this, as the cores' utilization shows a new load late.
+   */
+  private static final double INITIAL_ROUND_TRIPS = 2 * MAX_DELAY_ROUND_TRIPS;
 
   /** Such a round trip shows a queue that no CPU utilization does, as in a tunnel or a host. */
   private static final long QUEUEING_ROUND_TRIP_NANOS = MAX_DELAY_NANOS / 2;
+
+  /** With fewer messages per link and second, a delay merges too few to shorten that queue. */
+  private static final int MIN_QUEUEING_LINK_RATE = 170;
 
   private final LoopContext context;
   private long delayNanos;
@@ -58,8 +66,8 @@ public final class FrameBudget implements LoopComponent {
   private double messageRate;
   private long aggregatedTickCount;
 
-  /** Multiplies the frame rate, up to that of the smallest cluster. */
-  private double rateFactor = 1;
+  /** The longest delay, in round trips, unless it exceeds MAX_DELAY_ROUND_TRIPS. */
+  private double limitRoundTrips = INITIAL_ROUND_TRIPS;
 
   public FrameBudget(LoopContext context) {
     this.context = context;
@@ -104,16 +112,16 @@ public final class FrameBudget implements LoopComponent {
   }
 
   /** Called a few times a second, with the highest CPU utilization that frames add to. */
-  public void adjustRate(double utilization) {
-    if (utilization > SHORT_UTILIZATION || roundTripNanos > QUEUEING_ROUND_TRIP_NANOS) {
-      rateFactor *= RATE_DECREASE;
-    } else if (meanDelayNanos < MIN_DELAY_NANOS) {
-      // A sudden load must find a rate that is safe, not one that was never used.
-      rateFactor /= RATE_INCREASE;
+  public void adjustDelayLimit(double utilization) {
+    if (utilization > SHORT_UTILIZATION || isQueueing()) {
+      limitRoundTrips *= FAST_LIMIT_FACTOR;
+    } else if (meanDelayNanos < MIN_DELAY_NANOS || isSmallCluster()) {
+      // A sudden load must find a limit that is safe, not one that was never used.
+      limitRoundTrips *= SLOW_LIMIT_FACTOR;
     } else if (utilization < SPARE_UTILIZATION) {
-      rateFactor *= RATE_INCREASE;
+      limitRoundTrips /= SLOW_LIMIT_FACTOR;
     }
-    rateFactor = Math.clamp(rateFactor, 1, (double) getPeerCount() / MIN_PEER_COUNT);
+    limitRoundTrips = Math.clamp(limitRoundTrips, MIN_DELAY_ROUND_TRIPS, INITIAL_ROUND_TRIPS);
   }
 
   @Override
@@ -128,7 +136,8 @@ public final class FrameBudget implements LoopComponent {
     } else {
       nextDelayNanos = delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos * 15 / 16;
     }
-    delayNanos = Math.min(nextDelayNanos, MAX_DELAY_ROUND_TRIPS * roundTripNanos);
+    double roundTripCount = Math.min(limitRoundTrips, MAX_DELAY_ROUND_TRIPS);
+    delayNanos = Math.min(nextDelayNanos, (long) (roundTripCount * roundTripNanos));
     // Links tend to send in the same tick, so a remainder carries over.
     frameCount = Math.clamp(frameCount - allowedCount, -allowedCount, allowedCount);
     messageRate += (messageCount * 1e9 / windowNanos - messageRate) / SMOOTHING_TICKS;
@@ -145,21 +154,28 @@ public final class FrameBudget implements LoopComponent {
 
   private long getMaxFrameRate() {
     long baseRate = context.getOptions().batching().maxFrameRate();
-    return (long) (rateFactor * baseRate * MAX_PEER_COUNT / getPeerCount());
+    return isSmallCluster() ? baseRate * SMALL_CLUSTER_RATE_FACTOR : baseRate;
   }
 
-  private int getPeerCount() {
-    return Math.clamp(context.getGrid().getNodeCount() - 1, MIN_PEER_COUNT, MAX_PEER_COUNT);
+  private boolean isQueueing() {
+    return roundTripNanos > QUEUEING_ROUND_TRIP_NANOS
+        && messageRate > MIN_QUEUEING_LINK_RATE * (context.getGrid().getNodeCount() - 1);
   }
 
-  /** Returns the frames of two hops per frame of one, at equal delay, if all nodes act alike. */
+  private boolean isSmallCluster() {
+    return context.getGrid().getNodeCount() <= MAX_SMALL_NODE_COUNT;
+  }
+
+  /** Returns the frames of two hops per frame of one, at equal latency, if all nodes act alike. */
   private double estimateAggregationRatio() {
     NodeGrid grid = context.getGrid();
     int neighborCount = grid.getRowCount() + grid.getColumnCount() - 2;
-    if (neighborCount < 1 || messageRate < 1) {
+    // A call and its reply take one more round trip, which shortens their permitted waits.
+    long intervalNanos = (meanDelayNanos - roundTripNanos) / 2;
+    if (neighborCount < 1 || messageRate < 1 || intervalNanos <= 0) {
       return Double.POSITIVE_INFINITY;
     }
-    return NodeGrid.estimateFrameRate(2 * messageRate, neighborCount, meanDelayNanos / 2)
+    return NodeGrid.estimateFrameRate(2 * messageRate, neighborCount, intervalNanos)
         / NodeGrid.estimateFrameRate(messageRate, grid.getNodeCount() - 1, meanDelayNanos);
   }
 }

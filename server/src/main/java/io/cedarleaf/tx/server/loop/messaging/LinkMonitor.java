@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.loop.messaging;
 
-import static io.cedarleaf.tx.server.loop.messaging.FrameBatcher.Urgency.IMMEDIATE;
+import static io.cedarleaf.tx.transaction.runtime.Urgency.IMMEDIATE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 

@@ -35,6 +35,8 @@ public final class HealthMonitor implements LoopComponent {
   /** Above this, threads wait for a core. */
   private static final double BUSY_CORE_UTILIZATION = 0.75;
 
+  private static final double STARVED_SHARE = 0.5;
+
   /** With such a delay, even a saturated loop is a better leader. */
   static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -49,12 +51,6 @@ public final class HealthMonitor implements LoopComponent {
   private long intervalLagNanos;
   private double utilization;
   private long diskWaitNanos;
-
-  /** See HealthProbe.utilization_percent. */
-  private int utilizationPercent;
-
-  /** The highest in the probe replies of this interval. */
-  private int peerUtilizationPercent;
 
   /** The share of the time for which the timer is overdue. */
   private double lagShare;
@@ -102,6 +98,13 @@ public final class HealthMonitor implements LoopComponent {
 
   boolean isBlocked() {
     return getSlowness().getDelayMillis() >= NANOSECONDS.toMillis(MIN_BLOCKED_NANOS);
+  }
+
+  /**
+   * Returns whether the timer is overdue most of the time, although the loop mostly does not run.
+   */
+  boolean isStarved() {
+    return lagShare > STARVED_SHARE && utilization < STARVED_SHARE;
   }
 
   boolean isPersistentlySlow() {
@@ -155,18 +158,13 @@ public final class HealthMonitor implements LoopComponent {
   private void receiveProbe(int sourceId, int group, HealthProbe probe) {
     long nowNanos = context.getTaskStartNanos();
     if (!probe.hasDelays()) {
-      HealthProbe reply =
-          probe.toBuilder()
-              .setDelays(detector.getDelays())
-              .setUtilizationPercent(utilizationPercent)
-              .build();
+      HealthProbe reply = probe.toBuilder().setDelays(detector.getDelays()).build();
       frameBatcher.sendMessage(sourceId, RecordKind.HEALTH_PROBE, group, reply);
     } else if (probe.getIncarnation() == context.getIdentity().incarnation()) {
       long roundTripNanos = nowNanos - probe.getSentNanos();
       if (environment.pollPacketLoss(sourceId)) {
         roundTripNanos = Math.max(roundTripNanos, RETRANSMISSION_TIMEOUT_NANOS);
       }
-      peerUtilizationPercent = Math.max(peerUtilizationPercent, probe.getUtilizationPercent());
       detector.addProbeReply(sourceId, roundTripNanos, probe.getDelays(), nowNanos);
     }
   }
@@ -189,16 +187,6 @@ public final class HealthMonitor implements LoopComponent {
     }
   }
 
-  /** A round of replication costs the peers as much, and those of a silent node get its leaders. */
-  private void adjustFrameRate(double loopUtilization, long nowNanos) {
-    utilizationPercent = (int) (100 * Math.max(loopUtilization, environment.getCoreUtilization()));
-    frameBudget.adjustRate(
-        detector.hasSilentPeer(nowNanos)
-            ? 1
-            : Math.max(utilizationPercent, peerUtilizationPercent) / 100.0);
-    peerUtilizationPercent = 0;
-  }
-
   private void finishInterval(long nowNanos) {
     double sample = environment.pollCpuUtilization();
     utilization += SMOOTHING_FACTOR * (sample - utilization);
@@ -206,7 +194,9 @@ public final class HealthMonitor implements LoopComponent {
     lagShare += SMOOTHING_FACTOR * (lagSample - lagShare);
     intervalLagNanos = 0;
     intervalStartNanos = nowNanos;
-    adjustFrameRate(sample, nowNanos);
+    // The peers of a silent node are about to get its leaders.
+    frameBudget.adjustDelayLimit(
+        detector.hasSilentPeer(nowNanos) ? 1 : Math.max(sample, environment.getCoreUtilization()));
     boolean wasSlow = detector.isSlow();
     detector.finishInterval(sample, nowNanos);
     int loopIndex = context.getIdentity().loopIndex();

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.server.proto.LeaderNotice;
 import io.cedarleaf.tx.server.proto.LeaderNotice.Direction;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.ShardLeadership;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -117,8 +118,7 @@ public final class LeaderAnnouncer implements LoopComponent {
               : grid.getNodeId(index, grid.getColumn(ownId));
       if (nodeId != NodeGrid.NO_NODE && nodeId != ownId) {
         // Leaders change in bursts, whose notices then share frames.
-        frameBatcher.sendLinkMessage(
-            nodeId, nodeId, /* loopIndex= */ 0, message, FrameBatcher.Urgency.LAZY);
+        frameBatcher.sendLinkMessage(nodeId, nodeId, /* loopIndex= */ 0, message, Urgency.LAZY);
       }
     }
   }

@@ -42,6 +42,9 @@ public final class LeaderBalancer implements LoopComponent {
   /** An imbalance must last for this many intervals, so that a compaction moves no leader. */
   private static final int MIN_IMBALANCE_COUNT = 3;
 
+  /** Two shards for each loop of a triple, and the metadata group. */
+  private static final int MAX_FEW_REPLICA_COUNT = 7;
+
   private static final int MAX_UNAPPLIED_COUNT = 256;
 
   /** The ticks of a busy loop are late, and its reports would expire. */
@@ -228,8 +231,15 @@ public final class LeaderBalancer implements LoopComponent {
     List<ReplicaDriver> shards =
         leaders.stream().filter(replica -> replica.getGroup() != metadataGroup).toList();
     // The most expensive shard stays and gets room. It could overload any other loop too.
+    // But loops with few replicas have nothing else to move off a host that withholds its cores.
+    boolean releasesLastShard =
+        shards.size() == 1 && replicas.size() <= MAX_FEW_REPLICA_COUNT && health.isStarved();
+    int keptCount = releasesLastShard ? 0 : 1;
     List<ReplicaDriver> candidates =
-        shards.stream().limit(Math.max(0, shards.size() - 1)).filter(this::isMovable).toList();
+        shards.stream()
+            .limit(Math.max(0, shards.size() - keptCount))
+            .filter(this::isMovable)
+            .toList();
     if (candidates.stream().anyMatch(replica -> findRelievingNode(replica).isPresent())) {
       if (++imbalanceCount >= MIN_IMBALANCE_COUNT) {
         imbalanceCount = 0;

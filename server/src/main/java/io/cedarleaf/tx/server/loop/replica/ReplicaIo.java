@@ -14,7 +14,7 @@ import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.disk.CatchUpPacer;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
-import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -69,8 +69,7 @@ final class ReplicaIo implements RaftEffects {
   @Override
   public MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length) {
     boolean canWait = bodyType == BodyType.APPEND_REQUEST && isOutsideQuorum(targetId);
-    FrameBatcher.Urgency urgency =
-        canWait ? FrameBatcher.Urgency.NORMAL : FrameBatcher.Urgency.IMMEDIATE;
+    Urgency urgency = canWait ? Urgency.NORMAL : Urgency.IMMEDIATE;
     return host.getFrameBatcher().reserveRecord(targetId, RecordKind.RAFT, group, length, urgency);
   }
 

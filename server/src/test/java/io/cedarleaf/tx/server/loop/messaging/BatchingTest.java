@@ -15,6 +15,7 @@ import io.cedarleaf.tx.server.loop.context.LoopIdentity;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
@@ -50,18 +51,18 @@ final class BatchingTest {
 
   @Test
   void sendsLazyMessageWithTheNextFrame() {
-    sendRecord(PEER_ID, FrameBatcher.Urgency.LAZY);
+    sendRecord(PEER_ID, Urgency.LAZY);
     advanceTime(39);
     assertThat(frames).isEmpty();
 
-    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    sendRecord(PEER_ID, Urgency.NORMAL);
     frameBatcher.flush();
     assertThat(frames).extracting(frame -> frame.records().size()).containsExactly(2);
   }
 
   @Test
   void sendsLazyMessageAloneAfterTimeout() {
-    sendRecord(PEER_ID, FrameBatcher.Urgency.LAZY);
+    sendRecord(PEER_ID, Urgency.LAZY);
     advanceTime(40);
     assertThat(frames).hasSize(1);
   }
@@ -69,15 +70,15 @@ final class BatchingTest {
   @Test
   void keepsIntervalOfPeerExceptForUrgentAppend() {
     frameBatcher.observeFrame(PEER_ID, 5_000, /* hasPayload= */ true);
-    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    sendRecord(PEER_ID, Urgency.NORMAL);
     frameBatcher.flush();
-    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
-    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    sendRecord(PEER_ID, Urgency.NORMAL);
+    sendRecord(PEER_ID, Urgency.NORMAL);
     frameBatcher.flush();
     assertThat(frames).hasSize(1);
     assertThat(timerNanos).containsExactly(MILLISECONDS.toNanos(5));
 
-    sendRecord(PEER_ID, FrameBatcher.Urgency.IMMEDIATE);
+    sendRecord(PEER_ID, Urgency.IMMEDIATE);
     frameBatcher.flush();
     assertThat(frames).extracting(frame -> frame.records().size()).containsExactly(1, 3);
   }
@@ -97,13 +98,34 @@ final class BatchingTest {
   }
 
   @Test
-  void raisesFrameRateOnlyWhileCpuIsSpareAndNothingQueues() {
+  void shortensTheDelayOnlyWhileCpuIsSpareAndNothingQueues() {
     assertThat(measureFrameRate(0.8, 12)).isLessThan(MAX_FRAME_RATE * 12 / 10);
     assertThat(measureFrameRate(0.4, 16)).isGreaterThan(MAX_FRAME_RATE * 5 / 2);
     assertThat(measureFrameRate(0.95, 8)).isLessThan(MAX_FRAME_RATE * 12 / 10);
 
     roundTripNanos = MILLISECONDS.toNanos(20);
     assertThat(measureFrameRate(0.4, 16)).isLessThan(MAX_FRAME_RATE * 12 / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 4, 7", "300, 20, 24"})
+  void followsALongRoundTripOnlyIfTheLinksHaveMessagesToMerge(
+      int linkMessageRate, int minMillis, int maxMillis) {
+    roundTripNanos = MILLISECONDS.toNanos(20);
+    for (int tick = 1; tick <= 1_000; tick++) {
+      for (int count = 0; count < linkMessageRate * PEER_COUNT / 100; count++) {
+        budget.countMessage();
+      }
+      for (int count = 0; count < 2 * MAX_FRAME_RATE / 100; count++) {
+        budget.countFrame();
+      }
+      advanceTime(10);
+      if (tick % 25 == 0) {
+        budget.adjustDelayLimit(/* utilization= */ 0.4);
+      }
+    }
+    assertThat(budget.getDelayNanos())
+        .isBetween(MILLISECONDS.toNanos(minMillis), MILLISECONDS.toNanos(maxMillis));
   }
 
   @Test
@@ -183,11 +205,11 @@ final class BatchingTest {
       name = "relay-separate-notice",
       rule = "A frame that takes both connections carries no call.")
   void sendsNoCallOnBothConnections() {
-    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    sendRecord(PEER_ID, Urgency.NORMAL);
     forwardRecord(PEER_ID);
-    sendRecord(PEER_ID, FrameBatcher.Urgency.NORMAL);
+    sendRecord(PEER_ID, Urgency.NORMAL);
     frameBatcher.sendToEachProcess(PEER_ID, /* group= */ 0, new UnsafeBuffer(new byte[1]));
-    sendRecord(PEER_ID, FrameBatcher.Urgency.IMMEDIATE);
+    sendRecord(PEER_ID, Urgency.IMMEDIATE);
     frameBatcher.flush();
 
     assertThat(recordsToEachProcess)
@@ -224,7 +246,7 @@ final class BatchingTest {
     }
   }
 
-  private void sendRecord(int nodeId, FrameBatcher.Urgency urgency) {
+  private void sendRecord(int nodeId, Urgency urgency) {
     frameBatcher.reserveRecord(nodeId, RecordKind.TRANSACTION, 0, 0, urgency);
   }
 
@@ -241,7 +263,7 @@ final class BatchingTest {
     for (int interval = 0; interval < intervalCount; interval++) {
       frames.clear();
       sendToAllPeers(250);
-      budget.adjustRate(utilization);
+      budget.adjustDelayLimit(utilization);
     }
     return 4 * frames.size();
   }
@@ -250,7 +272,7 @@ final class BatchingTest {
   private void sendToAllPeers(int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis++) {
       for (int nodeId = 1; nodeId <= PEER_COUNT; nodeId++) {
-        sendRecord(nodeId, FrameBatcher.Urgency.NORMAL);
+        sendRecord(nodeId, Urgency.NORMAL);
       }
       advanceTime(1);
     }

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Protos;
+import io.cedarleaf.tx.transaction.runtime.Urgency;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -220,7 +221,7 @@ class ChunkTest {
 
     void sendRecord(int nodeId, int sizeBytes, int seed) {
       frameBatcher
-          .reserveRecord(nodeId, RecordKind.RAFT, GROUP, sizeBytes, FrameBatcher.Urgency.IMMEDIATE)
+          .reserveRecord(nodeId, RecordKind.RAFT, GROUP, sizeBytes, Urgency.IMMEDIATE)
           .putBytes(0, createBody(sizeBytes, seed).toByteArray());
     }
 

@@ -59,7 +59,10 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Start no more seeds after this many have failed.")
   private int maxFailureCount = 100;
 
-  private final Map<Long, String> failures = new TreeMap<>();
+  @Option(names = "--splits", hidden = true, description = "Double the shard count twice in each run.")
+private boolean splitsShards;
+
+private final Map<Long, String> failures = new TreeMap<>();
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private long seedCount;
   private long traceDigest;
@@ -97,7 +100,7 @@ final class SimulateCommand implements Callable<Integer> {
     Runnable worker =
         () -> {
           long seed = nextSeed.getAndIncrement();
-          while (seed <= lastSeed && addResult(Simulation.runSeed(seed), firstSeed == lastSeed)) {
+          while (seed <= lastSeed && addResult(splitsShards ? Simulation.runSeedWithSplits(seed) : Simulation.runSeed(seed), firstSeed == lastSeed)) {
             seed = nextSeed.getAndIncrement();
           }
         };

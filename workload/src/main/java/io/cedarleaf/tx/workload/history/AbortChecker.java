@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.workload.history;
 
+import io.cedarleaf.tx.api.CommitTimes;
+import java.time.Duration;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
@@ -15,7 +17,10 @@ import java.util.function.Predicate;
  * that the key could have had between the commit request and its outcome.
  */
 final class AbortChecker {
-  private final DataModel model;
+  /** After this time, a cluster erases the conflicts of an abort. */
+private static final Duration DETAIL_LIFETIME = Duration.ofHours(1);
+
+private final DataModel model;
   private final RealTimeOrder order;
   private final Findings findings;
 
@@ -56,8 +61,10 @@ final class AbortChecker {
 
   private boolean explainsConflicts(TransactionTrace transaction, List<Step> steps) {
     List<Conflict> conflicts = transaction.getOutcome().getConflictsList();
-    return !conflicts.isEmpty()
-        && conflicts.stream()
+    if (conflicts.isEmpty()) {
+return mayHaveErasedDetails(transaction) && steps.stream().anyMatch(step -> couldHaveConflicted(transaction, step));
+}
+return conflicts.stream()
             .allMatch(
                 conflict ->
                     isCommittedVersion(conflict)
@@ -65,7 +72,18 @@ final class AbortChecker {
                             .anyMatch(step -> causesConflict(transaction, step, conflict)));
   }
 
-  /** A shard may report a version that a later, not yet resolved write has replaced. */
+  /** A clock jump can age an abort before any client has seen it. */
+private boolean mayHaveErasedDetails(TransactionTrace transaction) {
+long priority = transaction.getOutcome().getPriority();
+long erasureMicros = CommitTimes.toEpochMicros(priority) + DETAIL_LIFETIME.toNanos() / 1_000;
+return priority != 0 && model.streamKeys().map(key -> model.getTimeline(key).getStateAt(Long.MAX_VALUE)).anyMatch(state -> state.timestamp() != 0 && CommitTimes.toEpochMicros(state.timestamp()) >= erasureMicros);
+}
+
+private boolean couldHaveConflicted(TransactionTrace transaction, Step step) {
+return step.getOperation() == Operation.CHECK_RANGE || (step.hasExpectedVersion() && couldHaveMet(transaction, step.getKey(), state -> !state.satisfiesCondition(step.getExpectedVersion())));
+}
+
+/** A shard may report a version that a later, not yet resolved write has replaced. */
   private boolean isCommittedVersion(Conflict conflict) {
     KeyTimeline timeline = model.getTimeline(conflict.getKey());
     long version = conflict.getCurrentVersion().getTimestamp();

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload.history;
 
+import io.cedarleaf.tx.api.proto.Operation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
@@ -184,7 +185,7 @@ final class FeedChecker {
         checkAbort(request.getName(), transaction, trace);
       } else if (TransactionIds.isExpiryId(transaction.getId())) {
         expiryChecker.checkTransaction(transaction);
-      } else if (unresolvedIds.contains(transaction.getId())) {
+      } else if (unresolvedIds.contains(transaction.getId()) || (!transaction.hasOutcome() && transaction.getChangesCount() > 0 && transaction.getChangesList().stream().allMatch(change -> isUncertainTrim(change, position)))) {
         findings.countSkippedCheck();
       } else if (trace != null
           || transaction.getChangesList().stream().anyMatch(change -> isModeled(change.getKey()))) {
@@ -339,13 +340,18 @@ final class FeedChecker {
     return creation.response().getFeedList().getFeeds(0).getStartTimestamp();
   }
 
-  private static FeedTransaction createComparable(
+  /** Whether a trim removes anything depends on the unresolved transactions of its log. */
+private boolean isUncertainTrim(Change change, EntryPosition position) {
+return change.getOperation() == Operation.TRIM && !model.getTimeline(change.getKey()).isCertainAt(position.getCommitTimestamp());
+}
+
+private FeedTransaction createComparable(
       EntryPosition position, Stream<Change> changes, boolean hasOutcome) {
     var transaction =
         FeedTransaction.newBuilder()
             .setId(position.getTransactionId())
             .setCommitTimestamp(position.getCommitTimestamp())
-            .addAllChanges(ModelChanges.normalizeChanges(changes.toList()));
+            .addAllChanges(ModelChanges.normalizeChanges(changes.filter(change -> !isUncertainTrim(change, position)).toList()));
     return (hasOutcome ? transaction.setOutcome(StoredOutcome.getDefaultInstance()) : transaction)
         .build();
   }

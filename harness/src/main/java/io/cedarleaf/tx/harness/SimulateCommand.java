@@ -59,10 +59,13 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Start no more seeds after this many have failed.")
   private int maxFailureCount = 100;
 
-  @Option(names = "--splits", hidden = true, description = "Double the shard count twice in each run.")
-private boolean splitsShards;
+  @Option(
+      names = "--splits",
+      hidden = true,
+      description = "Double the shard count twice in each run.")
+  private boolean splitsShards;
 
-private final Map<Long, String> failures = new TreeMap<>();
+  private final Map<Long, String> failures = new TreeMap<>();
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private long seedCount;
   private long traceDigest;
@@ -100,7 +103,10 @@ private final Map<Long, String> failures = new TreeMap<>();
     Runnable worker =
         () -> {
           long seed = nextSeed.getAndIncrement();
-          while (seed <= lastSeed && addResult(splitsShards ? Simulation.runSeedWithSplits(seed) : Simulation.runSeed(seed), firstSeed == lastSeed)) {
+          while (seed <= lastSeed
+              && addResult(
+                  splitsShards ? Simulation.runSeedWithSplits(seed) : Simulation.runSeed(seed),
+                  firstSeed == lastSeed)) {
             seed = nextSeed.getAndIncrement();
           }
         };

@@ -309,7 +309,9 @@ public final class Simulation {
     CompletableFuture<Void> sessions = CompletableFuture.allOf(earlierSessions, workload.start());
     if (seed % SEEDS_PER_RUN_WITHOUT_FEED != 0) {
       // A page from four times the shards can take longer than the shortest timeout of a client.
-startFeed(splitWorkload == null ? clients.getLast() : cluster.createClient(), faultGap.multipliedBy(MEAN_FAULT_COUNT / 2));
+      startFeed(
+          splitWorkload == null ? clients.getLast() : cluster.createClient(),
+          faultGap.multipliedBy(MEAN_FAULT_COUNT / 2));
     }
     // A pinned snapshot stops garbage collection, so half of the runs have no backup.
     boolean takesBackups = random.nextBoolean();

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.simulation.MeteredLoad.Phase;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.List;
@@ -85,6 +86,23 @@ class SplitSimulationTest {
 
     assertThat(cluster.waitFor(client.read(List.of(key))).getRecords(0).getValue())
         .isEqualTo(VALUE);
+  }
+
+  @Test
+  void noRequestFailsOrWaitsLongDuringTwoSplits() {
+    cluster.waitUntilReady();
+    var load = new MeteredLoad(cluster, /* readsPerSave= */ 2, /* seed= */ 1);
+    for (int shardCount : List.of(2, 4)) {
+      operator.sendCommand(MembershipCommand.newBuilder().setSplitShardCount(shardCount), _ -> {});
+      Phase phase = load.runPhase(/* saveRate= */ 1_000, /* durationMillis= */ 4_000);
+      assertThat(cluster.getMap().getShardsCount()).isEqualTo(shardCount);
+      assertThat(cluster.getMap().hasSplit()).isFalse();
+      load.waitUntilIdle();
+
+      assertThat(phase.getSaves().maxMillis()).isLessThan(200);
+      assertThat(phase.getFailedCount()).isZero();
+    }
+    cluster.checkHistory();
   }
 
   private static Key createKey(int shardCount, int shard) {

@@ -29,6 +29,7 @@ import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -96,8 +97,13 @@ public final class TransactionService {
     context.runDeferredTasks();
   }
 
-  /** Returns what this loop's replicas hold of unfinished transactions that involve shards. */
-  public UnresolvedList listUnresolvedTransactions(Set<Integer> shards) {
+  /** Returns what this loop's replicas hold of unfinished transactions that involve groups. */
+  public UnresolvedList listUnresolvedTransactions(Set<Integer> groups) {
+    Set<Integer> shards =
+        groups.stream()
+            .filter(context.shardMap::isShard)
+            .map(context.shardMap::getShardOfGroup)
+            .collect(Collectors.toSet());
     var transactions = new UnresolvedTransactions(context, shards);
     for (GroupReplica replica : replicas.values()) {
       if (replica instanceof Shard shard) {

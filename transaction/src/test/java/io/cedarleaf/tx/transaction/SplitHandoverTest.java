@@ -266,7 +266,7 @@ class SplitHandoverTest extends SplitScenario {
     runMaintenance(
         PARTICIPANT,
         MaintenanceRequest.newBuilder()
-            .setShardCount(DOUBLED.getShardCount())
+            .setShardCount(TestCluster.SHARD_COUNT)
             .setRaiseFenceEpoch(1));
     finalChunk.release();
     finishSplit();

@@ -49,23 +49,17 @@ public final class ShardRpcClient {
 
   private static final Call PROBE = Call.newBuilder().setProbe(Empty.getDefaultInstance()).build();
 
-  /** Receives the first reply of a leader. */
-  public interface Callback {
-    /** inDoubt is set if another send of the call went unanswered and may still be executed. */
-    void accept(Reply reply, boolean inDoubt);
-  }
-
   /** A rare call, whose body and reply are protocol buffers. */
   private static final class ProtobufCall extends PendingCall {
     private final Supplier<Call> call;
     private final BooleanSupplier isActive;
-    private final Callback callback;
+    private final Consumer<Reply> callback;
     private final @Nullable Runnable moveCallback;
 
     ProtobufCall(
         Supplier<Call> call,
         BooleanSupplier isActive,
-        Callback callback,
+        Consumer<Reply> callback,
         @Nullable Runnable moveCallback) {
       this.moveCallback = moveCallback;
       this.call = call;
@@ -85,7 +79,7 @@ public final class ShardRpcClient {
 
     @Override
     protected void onReply(TransactionMessage reply) {
-      callback.accept(reply.getReply(), isInDoubt());
+      callback.accept(reply.getReply());
     }
 
     @Override
@@ -284,12 +278,15 @@ public final class ShardRpcClient {
     routes.forEach(route -> route.serving &= route.leaderId != nodeId);
   }
 
-  /** Sends call until a leader replies or isActive turns false. call is evaluated for each send. */
-  public void call(int shard, Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
-    startCall(shard, new ProtobufCall(call, isActive, callback, /* moveCallback= */ null));
+  /** Sends call until a leader replies or isActive turns false. */
+  public void call(int shard, Call call, BooleanSupplier isActive, Consumer<Reply> callback) {
+    startCall(shard, new ProtobufCall(() -> call, isActive, callback, /* moveCallback= */ null));
   }
 
-  /** Like call, for a shard that shardMap has chosen. See {@link PendingCall#onMoved}. */
+  /**
+   * Like call, for a shard that shardMap has chosen. call is evaluated for each send. moveCallback
+   * is {@link PendingCall#onMoved}.
+   */
   public void callSlots(
       ShardMap shardMap,
       int shard,
@@ -297,14 +294,7 @@ public final class ShardRpcClient {
       BooleanSupplier isActive,
       Consumer<Reply> callback,
       Runnable moveCallback) {
-    startCall(
-        shardMap,
-        shard,
-        new ProtobufCall(call, isActive, (reply, _) -> callback.accept(reply), moveCallback));
-  }
-
-  public void call(int shard, Call call, BooleanSupplier isActive, Consumer<Reply> callback) {
-    call(shard, () -> call, isActive, (reply, _) -> callback.accept(reply));
+    startCall(shardMap, shard, new ProtobufCall(call, isActive, callback, moveCallback));
   }
 
   /** Sends pending, which must not be pending already, until a leader replies. */

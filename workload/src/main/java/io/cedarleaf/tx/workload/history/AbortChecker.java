@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.workload.history;
 
 import io.cedarleaf.tx.api.CommitTimes;
-import java.time.Duration;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
@@ -9,6 +8,7 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -18,9 +18,9 @@ import java.util.function.Predicate;
  */
 final class AbortChecker {
   /** After this time, a cluster erases the conflicts of an abort. */
-private static final Duration DETAIL_LIFETIME = Duration.ofHours(1);
+  private static final Duration DETAIL_LIFETIME = Duration.ofHours(1);
 
-private final DataModel model;
+  private final DataModel model;
   private final RealTimeOrder order;
   private final Findings findings;
 
@@ -62,28 +62,41 @@ private final DataModel model;
   private boolean explainsConflicts(TransactionTrace transaction, List<Step> steps) {
     List<Conflict> conflicts = transaction.getOutcome().getConflictsList();
     if (conflicts.isEmpty()) {
-return mayHaveErasedDetails(transaction) && steps.stream().anyMatch(step -> couldHaveConflicted(transaction, step));
-}
-return conflicts.stream()
-            .allMatch(
-                conflict ->
-                    isCommittedVersion(conflict)
-                        && steps.stream()
-                            .anyMatch(step -> causesConflict(transaction, step, conflict)));
+      return mayHaveErasedDetails(transaction)
+          && steps.stream().anyMatch(step -> couldHaveConflicted(transaction, step));
+    }
+    return conflicts.stream()
+        .allMatch(
+            conflict ->
+                isCommittedVersion(conflict)
+                    && steps.stream()
+                        .anyMatch(step -> causesConflict(transaction, step, conflict)));
   }
 
   /** A clock jump can age an abort before any client has seen it. */
-private boolean mayHaveErasedDetails(TransactionTrace transaction) {
-long priority = transaction.getOutcome().getPriority();
-long erasureMicros = CommitTimes.toEpochMicros(priority) + DETAIL_LIFETIME.toNanos() / 1_000;
-return priority != 0 && model.streamKeys().map(key -> model.getTimeline(key).getStateAt(Long.MAX_VALUE)).anyMatch(state -> state.timestamp() != 0 && CommitTimes.toEpochMicros(state.timestamp()) >= erasureMicros);
-}
+  private boolean mayHaveErasedDetails(TransactionTrace transaction) {
+    long priority = transaction.getOutcome().getPriority();
+    long erasureMicros = CommitTimes.toEpochMicros(priority) + DETAIL_LIFETIME.toNanos() / 1_000;
+    return priority != 0
+        && model
+            .streamKeys()
+            .map(key -> model.getTimeline(key).getStateAt(Long.MAX_VALUE))
+            .anyMatch(
+                state ->
+                    state.timestamp() != 0
+                        && CommitTimes.toEpochMicros(state.timestamp()) >= erasureMicros);
+  }
 
-private boolean couldHaveConflicted(TransactionTrace transaction, Step step) {
-return step.getOperation() == Operation.CHECK_RANGE || (step.hasExpectedVersion() && couldHaveMet(transaction, step.getKey(), state -> !state.satisfiesCondition(step.getExpectedVersion())));
-}
+  private boolean couldHaveConflicted(TransactionTrace transaction, Step step) {
+    return step.getOperation() == Operation.CHECK_RANGE
+        || (step.hasExpectedVersion()
+            && couldHaveMet(
+                transaction,
+                step.getKey(),
+                state -> !state.satisfiesCondition(step.getExpectedVersion())));
+  }
 
-/** A shard may report a version that a later, not yet resolved write has replaced. */
+  /** A shard may report a version that a later, not yet resolved write has replaced. */
   private boolean isCommittedVersion(Conflict conflict) {
     KeyTimeline timeline = model.getTimeline(conflict.getKey());
     long version = conflict.getCurrentVersion().getTimestamp();

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.workload.history;
 
-import io.cedarleaf.tx.api.proto.Operation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
@@ -15,6 +14,7 @@ import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -185,7 +185,11 @@ final class FeedChecker {
         checkAbort(request.getName(), transaction, trace);
       } else if (TransactionIds.isExpiryId(transaction.getId())) {
         expiryChecker.checkTransaction(transaction);
-      } else if (unresolvedIds.contains(transaction.getId()) || (!transaction.hasOutcome() && transaction.getChangesCount() > 0 && transaction.getChangesList().stream().allMatch(change -> isUncertainTrim(change, position)))) {
+      } else if (unresolvedIds.contains(transaction.getId())
+          || (!transaction.hasOutcome()
+              && transaction.getChangesCount() > 0
+              && transaction.getChangesList().stream()
+                  .allMatch(change -> isUncertainTrim(change, position)))) {
         findings.countSkippedCheck();
       } else if (trace != null
           || transaction.getChangesList().stream().anyMatch(change -> isModeled(change.getKey()))) {
@@ -341,17 +345,20 @@ final class FeedChecker {
   }
 
   /** Whether a trim removes anything depends on the unresolved transactions of its log. */
-private boolean isUncertainTrim(Change change, EntryPosition position) {
-return change.getOperation() == Operation.TRIM && !model.getTimeline(change.getKey()).isCertainAt(position.getCommitTimestamp());
-}
+  private boolean isUncertainTrim(Change change, EntryPosition position) {
+    return change.getOperation() == Operation.TRIM
+        && !model.getTimeline(change.getKey()).isCertainAt(position.getCommitTimestamp());
+  }
 
-private FeedTransaction createComparable(
+  private FeedTransaction createComparable(
       EntryPosition position, Stream<Change> changes, boolean hasOutcome) {
     var transaction =
         FeedTransaction.newBuilder()
             .setId(position.getTransactionId())
             .setCommitTimestamp(position.getCommitTimestamp())
-            .addAllChanges(ModelChanges.normalizeChanges(changes.filter(change -> !isUncertainTrim(change, position)).toList()));
+            .addAllChanges(
+                ModelChanges.normalizeChanges(
+                    changes.filter(change -> !isUncertainTrim(change, position)).toList()));
     return (hasOutcome ? transaction.setOutcome(StoredOutcome.getDefaultInstance()) : transaction)
         .build();
   }

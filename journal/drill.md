@@ -91,3 +91,74 @@ The kill's 870 ms came from my script, which reported the refused connection bef
 
 The earlier drill covered only membership changes, on four or five nodes with the profile `viral`. One run each at 2,000 saves/s on 14 cores had no client error. `rebuild` took 19 s, `grow` 16 s and
 a restart of all four nodes 50 s, and their worst seconds had 77%, 99.5% and 96.5% of the offered load.
+
+# The drill on reserved cores
+
+## Method
+
+Three nodes with one loop, two cores and 1 GiB of heap each; the generator and the proxies had four more cores. **The data was on a RAM disk.** The other 22 cores had a load average of 20 to 140,
+and that still showed: the closed-loop capacity was 14,400 to 18,500 saves/s. A script printed, for each second, the CPU time of each kind of thread and the change of each node's metrics. That found most
+causes below in one run each. Every figure is a single run, at 8,000 to 11,000 saves/s. Causes 5 to 8 were fixed in two steps, so their gains are not separate.
+
+The first run repeated the open case: the failover failed no save, and the restart failed about 12,000. Load shedding only reported that. It was not the cause.
+
+## Cause 5: a busy node looked like a cut link
+
+In both traced runs, the failures began in the second in which a *healthy* node handed all its leaders to the third, which then led 61 groups and committed 5,400 of 11,000 saves/s. That was the rule of cause 4.
+
+| Why the link looked cut | Change |
+|---|---|
+| The restarted node replayed about 15 s of its log in turns of 300 to 1,000 ms, so direct probes were answered too rarely to end a detour | Followers with a backlog share 5 ms of each turn: 55 to 80 turns a second, where there were 1 to 6 |
+| A link counted as cut 1 s after its outage began, even with direct answers | It needs 1 s without any |
+| A node that resumed from a pause answered a relayed probe first, and its outage was 10 s old | The relay must have worked for that second too |
+| The yielding loop needed only one successor | It needs two |
+
+Short turns also let the node store its missing entries before it applies them. After a kill and 10 s of downtime it was ready after 13 to 15 s, where it had been 33 s with the warm-up.
+
+## Cause 6: leaders returned to a cold process
+
+| Observation | Change |
+|---|---|
+| The metadata group was readmitted first, so the oracle returned to a node whose sockets held seconds of backlog. No save committed for 1.5 s, and the clients moved their calls to that node | A loop is in backoff until all its replicas have caught up, and reports that to clients. The oracle returns only from a lightly loaded loop |
+| A follower reports a low load, so it got 15 leaders in one round. The p99 reached 0.8 to 2.9 s, with and without the warm-up | Slow start. The first version counted a node's present leaders, which made the refill of a warm node slow too; `LoadPlacementTest` caught that. It now counts the most that the node has led |
+| The node shed load, because the rule for new leaders looked only at the shard's leader and not at the cold entry loop | No overload starts within 30 s of a loop's first leadership |
+
+Slow start's cost is that a restarted node leads 9 of 61 groups after 35 s, and stays there: a cold or idle loop's utilization is high, so the loads look even.
+
+## Cause 7: a starved node kept its clients' backlog
+
+A node with a quarter of its CPU was found slow after 3.3 to 4 s, because the guard for busy loops used a smoothed utilization. It then forwarded the calls that waited there at a quarter of the speed,
+and answered just enough that the client did not move them. Two runs failed 19,885 and 2,620 saves. The guard now uses the last sample, which found the node after 2.5 s, and `Response.avoided` moves the calls. The next run failed none.
+
+Reports of replicas were sent every 50 ticks and expire after 1.2 s, so a loop whose ticks were over 24 ms apart seemed to accept no leader. They now also leave after 600 ms. That was found by reading.
+
+## Cause 8: pauses over 1 s
+
+| Event | Pause | Cause | Change | Afterward |
+|---|---:|---|---|---:|
+| Kill | 1,128 ms | The drill's proxy still accepted connections, so the followers waited for an election timeout | The proxy refuses them | 238 ms |
+| Pause | 1,257 ms | Among 20 groups, one draws nearly the longest timeout on both survivors | Successors campaign in turn, 20 and 120 ms after the shortest timeout | 639 ms |
+| Drain | 1,101 and 1,168 ms | A new oracle starts at its predecessor's ceiling, up to 2 s ahead of its clock. It skips [read ceilings](read-ceiling.md) only up to 1 s ahead, so the shards that moved next waited for the clock. A trace showed a lead of 1,255 ms | The oracle moves last | See the results |
+
+I first suspected failed votes for the drain. A trace of 170 transfers had none. A simulated drain did not show the pause either, because I had drained a node without the oracle.
+A shard whose leader changes within a second *after* the oracle's can still wait up to 1.2 s. A shorter ceiling of the oracle would end that, and was not tried.
+
+One drain was also refused: its second safety check saw a transfer in progress eight times in a row, each time of another shard. The check now needs the same reason eight times.
+
+## Cause 9: full collections
+
+With a young generation of a fixed half, G1 ran eden into its reserve once 450 MiB were live. One run had six full collections of 96 to 166 ms, each after failed evacuations; a second with them had up to 370 ms of pauses. The young generation may now shrink to a fifth.
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| A failover discards compiled code, so `-XX:PerMethodTrapLimit=0` should help. The worst p99 of a kill fell from 1,400 to 590 ms with it, and it became a default | The same run had the proxy's fix. A clean pair had 280 ms without the option and 297 ms with it, and [it costs CPU time](save-latency.md). Removed |
+| Catch-up should yield further to saves | By arithmetic, the lowest rate that still gains on the writes saves about 5% of a core, and triples the time without a third replica. Not built |
+| A run with 12,897 failed saves was a regression | The harness's own CPU time had doubled in those seconds while the nodes idled, and a node was evicted for its delayed links. I suspect page faults of the harness's growing heap. It is now touched at the start, as the nodes' heaps are |
+
+## Moves under load
+
+A fourth node received 1,974 MiB in 84 s at 8,000 saves/s: 23.5 MiB/s, or 73% of the default rate, with no failed save. One node sent 19 of the 30 snapshots, and it also led the viral counter on two cores.
+The rest of the time went to the comparisons, which ran 6 to 8 rounds a second on a loop and need about 10 for each move. Neither was changed.
+A wiped node with about 2 GiB to receive was ready after 67 s; the snapshots took that time, and no warm-up ran.

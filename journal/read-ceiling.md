@@ -31,7 +31,7 @@ The plan assumed that an election timeout outlasts the ceiling. But a killed lea
 | Report the ceiling as a used timestamp | Safe, but the oracle's clock follows a used timestamp, and returns to the wall clock at 10%. Every shard then raises its ceiling from the new ticks, so 60 transfers in a row would put ticks 12 s ahead for two minutes. Snapshots and staged steps would expire that much early. |
 | **Skip ticks, but not the clock** | Chosen. |
 
-The tick request names the ceiling in a field of its own. The oracle raises its last tick to it, but at most to one second above its clock, and leaves the clock alone. Ticks then almost stand still until the clock has caught up, so the lead shrinks by a second per second. Leaders that change together share one skip. Five changes in a row are free, and so are five a second after that; a further one waits for at most 200 ms. Safety needs none of this: the leader checks that its tick is above the ceiling, and otherwise asks again.
+The tick request names the ceiling in a field of its own. The oracle raises its last tick to it, but at most to one second above its clock, and leaves the clock alone. Ticks then almost stand still until the clock has caught up, so the lead shrinks by a second per second. Leaders that change together share one skip. Five changes in a row are free, and so are five a second after that; a further one waits for at most 200 ms, [unless the oracle has just changed its leader](drill.md#cause-8-pauses-over-1-s). Safety needs none of this: the leader checks that its tick is above the ceiling, and otherwise asks again.
 
 The cost is that a snapshot or a staged transaction can expire up to a second early. A change of the oracle's own leader already cost two.
 

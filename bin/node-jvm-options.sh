@@ -1,9 +1,7 @@
 # The JVM options of every node, except for its heap size. See journal/save-latency.md.
 # bin/cedartx sources this file, and LocalCluster loads it as Java properties.
 # The JVM writes its shared counters file during pauses, which a slow disk would lengthen.
-# Without the trap limits, the compiler omits branches that have not run, and a failover discards
-# the compiled code of the save path. See journal/warm-start.md.
-node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+PerfDisableSharedMem -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
+node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+PerfDisableSharedMem"
 node_linux_options="-XX:+UseTransparentHugePages"
 # Up to half of the heap is young; a fixed size would use up G1's reserve, and cause full collections.
 # What survives one collection is long-lived, and is copied once.

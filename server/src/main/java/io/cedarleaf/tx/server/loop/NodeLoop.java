@@ -275,9 +275,9 @@ public final class NodeLoop implements AutoCloseable {
     return disk.getLog().getDurableEnd();
   }
 
-  /** Returns whether this loop writes more to its log than an idle one. */
-  public boolean hasWrites() {
-    return disk.getCatchUpPacer().isActive();
+  /** Returns the bytes that this loop has written to its log in the last second. */
+  public double getWriteRate() {
+    return disk.getCatchUpPacer().getWriteRate();
   }
 
   public boolean isDraining() {

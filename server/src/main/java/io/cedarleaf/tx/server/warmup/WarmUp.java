@@ -48,6 +48,9 @@ public final class WarmUp implements Closeable {
   /** The node is under load if this many consecutive polls find it busy. */
   private static final int LOADED_POLL_COUNT = 3;
 
+  /** The founding and the elections of an idle cluster write far less to a loop's log. */
+  private static final double LOADED_BYTES_PER_SECOND = 1 << 20;
+
   /** The compiler omits branches that have never run, so the failovers start early. */
   private static final Duration CONNECTED_DURATION = Duration.ofMillis(900);
 
@@ -169,7 +172,10 @@ public final class WarmUp implements Closeable {
       lastPollNanos = System.nanoTime();
       boolean hasRequests = realBudget.getUsedBytes(NodeMemoryBudget.Use.REQUESTS) > 0;
       boolean isLoaded =
-          queryRealLoops(loop -> loop.hasWrites() || (hasRequests && leadsAnyGroup(loop)))
+          queryRealLoops(
+                  loop ->
+                      loop.getWriteRate() > LOADED_BYTES_PER_SECOND
+                          || (hasRequests && leadsAnyGroup(loop)))
               .contains(true);
       loadedPollCount = isLoaded ? loadedPollCount + 1 : 0;
       if (loadedPollCount >= LOADED_POLL_COUNT) {

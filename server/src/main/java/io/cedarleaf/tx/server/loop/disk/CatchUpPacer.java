@@ -33,6 +33,10 @@ public final class CatchUpPacer {
     nextSendNanos = windowStartNanos;
   }
 
+  public double getWriteRate() {
+    return writeBytesPerSecond;
+  }
+
   public boolean isActive() {
     return writeBytesPerSecond > IDLE_BYTES_PER_SECOND;
   }

@@ -136,8 +136,7 @@ public final class NodeLoop implements AutoCloseable {
     var assembler =
         new ChunkAssembler(
             context, frameBatcher, environment.getFrameAllocator(), this::routeAssembledFrame);
-    var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
-    var pacer = new ReplicationPacer(context, frameBudget, load);
+    var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
     linkMonitor =
@@ -145,6 +144,7 @@ public final class NodeLoop implements AutoCloseable {
     health =
         new HealthMonitor(
             context, environment, disk, frameBatcher, frameBudget, replicasByGroup.values());
+    var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
     var transactionEnvironment =
         new LoopTransactionEnvironment(
             context,

@@ -70,7 +70,7 @@ public final class ReplicaScheduler {
         waitingLeaders.add(replica);
       }
     }
-    if (!waitingLeaders.isEmpty() && pacer.tryStartRound(waitingLeaders.size())) {
+    if (!waitingLeaders.isEmpty() && pacer.tryStartRound()) {
       waitingLeaders.forEach(ReplicaDriver::startRound);
       waitingLeaders.clear();
     }

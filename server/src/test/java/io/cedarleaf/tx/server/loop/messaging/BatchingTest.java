@@ -47,7 +47,7 @@ final class BatchingTest {
   private final FrameBatcher frameBatcher = new FrameBatcher(context, environment, budget);
   private int nodeRequestCount;
   private final LoadGauge load = new LoadGauge(() -> nodeRequestCount);
-  private final ReplicationPacer pacer = new ReplicationPacer(context, budget, load);
+  private final ReplicationPacer pacer = new ReplicationPacer(context, budget);
 
   @Test
   void sendsLazyMessageWithTheNextFrame() {
@@ -131,35 +131,7 @@ final class BatchingTest {
   @Test
   void neverDelaysRoundsBelowFrameRate() {
     for (int roundCount = 0; roundCount < 1_000; roundCount++) {
-      assertThat(pacer.tryStartRound(/* leaderCount= */ 1)).isTrue();
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 200", "5, 1000", "1000, 2000"})
-  void spacesTheRoundsOfABusyLoopByTheirEntries(int leaderCount, long expectedMicros) {
-    sampleLoad(10);
-    // This uses up the credit.
-    assertThat(pacer.tryStartRound(/* leaderCount= */ 50)).isTrue();
-    assertThat(pacer.tryStartRound(leaderCount)).isTrue();
-
-    long dueNanos = environment.nowNanos + MICROSECONDS.toNanos(expectedMicros);
-    assertThat(pacer.tryStartRound(leaderCount)).isFalse();
-    assertThat(timerNanos).containsExactly(dueNanos);
-
-    environment.nowNanos = dueNanos;
-    context.runTask(() -> {});
-    assertThat(pacer.tryStartRound(leaderCount)).isTrue();
-  }
-
-  @Test
-  void neverDelaysTheBurstsOfABusyLoopBelowTheRateOfEntries() {
-    sampleLoad(10);
-    for (int roundCount = 1; roundCount <= 1_000; roundCount++) {
-      assertThat(pacer.tryStartRound(/* leaderCount= */ 4)).isTrue();
-      if (roundCount % 10 == 0) {
-        advanceTime(10);
-      }
+      assertThat(pacer.tryStartRound()).isTrue();
     }
   }
 
@@ -252,7 +224,7 @@ final class BatchingTest {
 
   private int startRounds() {
     int roundCount = 0;
-    while (pacer.tryStartRound(/* leaderCount= */ 1)) {
+    while (pacer.tryStartRound()) {
       roundCount++;
     }
     return roundCount;

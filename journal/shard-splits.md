@@ -96,7 +96,8 @@ The machine had a load of 50 to 130 on 32 cores during all real runs, so their t
 | Random seeds with splits | About 1,100 have run. The findings are below |
 | Simulation, 1 to 4 shards, 1,000 saves/s, no fault | No request failed. The slowest save took 20 and 29 ms, and the median 5 and 7 ms |
 | Three processes, 60 to 240 shards, 2,000 saves/s and the random profile | 59 s and 142 s. No save failed, and the history of 1.6 million calls was valid. The longest gap on a shard was 497 ms, at a commit p99 of 316 ms. One node cancelled 40 of 95 handovers |
-| The same at 1,000 saves/s, with 16 kills during the first doubling, and a backup | 405 s and 125 s. The history of 1.9 million calls was valid. 741 saves failed, nearly all refused as overloaded |
+| The same at 1,000 saves/s, with 16 kills during the first doubling, and a backup | 405 s and 125 s. The history of 1.9 million calls was valid. 741 saves failed, nearly all refused as overloaded, and none after the kills had ended |
+| Then a fourth node joined | Within 90 s, each node led 60 shards. The backup of 120 shards was restored into 60, and its content was not compared |
 
 ### What the seeds found
 
@@ -106,6 +107,8 @@ None of these was an error of the split.
 |---|---|
 | With a store backlog of 500 bytes, a split never ended under load | Such a store applies about 25 KB/s, and followers lagged by minutes, as in [group-cost.md](group-cost.md#a-credit-for-bursts). Those seeds stop the load when the faults end. **A split needs spare capacity** |
 | A feed of 20 shards never met a timeout of 300 ms at 100 frames a second | The feed has a client with the default timeout in these seeds |
+| With 3 KB in flight per follower, nine copies in turn took over two minutes under load | The timeout applies to each change of the map |
+| The checker confused two scans at one snapshot that reached one cursor, only one with `changed_since` | That field is part of a cursor's identity |
 | The checker expected no trim where the removed entry's transaction was unresolved | It skips the trims of such logs |
 | The checker expected conflicts in an abort that was first seen after a clock jump | It accepts that after an hour of timestamps, if a condition could have failed |
 

@@ -53,8 +53,12 @@ final class SplitWorkload {
     }
   }
 
+  /** Up to 15 copies run in turn, so the timeout applies to each change of the map. */
   void waitForSplits() {
-    cluster.waitUntil("both splits have ended", this::isFinished);
+    while (!isFinished()) {
+      long version = cluster.getMap().getVersion();
+      cluster.waitUntil("a split has advanced", () -> cluster.getMap().getVersion() > version);
+    }
   }
 
   /** The history checker then requires the first outcome of each. */

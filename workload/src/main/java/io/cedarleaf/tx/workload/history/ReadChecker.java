@@ -25,7 +25,8 @@ final class ReadChecker {
   private static final Comparator<LogEntry> ENTRY_ORDER =
       Comparator.comparing(EntryPositions::of, EntryPositions.ORDER);
 
-  private record Cursor(String partition, String itemOrPrefix, ByteString bytes) {}
+  private record Cursor(
+      String partition, String itemOrPrefix, long changedSince, ByteString bytes) {}
 
   private record ScanPosition(String lastItem, long snapshot) {}
 
@@ -333,10 +334,12 @@ final class ReadChecker {
   }
 
   private static Cursor createLogCursor(Key key, ByteString bytes) {
-    return new Cursor(key.getPartition(), key.getItem(), bytes);
+    return new Cursor(key.getPartition(), key.getItem(), /* changedSince= */ 0, bytes);
   }
 
+  /** Scans with different values of changed_since can reach one cursor after different items. */
   private static Cursor createScanCursor(ScanRequest request, ByteString bytes) {
-    return new Cursor(request.getPartition(), request.getPrefix(), bytes);
+    return new Cursor(
+        request.getPartition(), request.getPrefix(), request.getChangedSince(), bytes);
   }
 }

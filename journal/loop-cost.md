@@ -109,3 +109,36 @@ One find was a defect. A loop listed the directory of marks that it shares with 
 
 With a node down, the driver's loops allocate 4.3 KB per save without staged saves, and 5.7 KB with `cedarleaf`'s 5%: a staged save allocates about 30 KB, in Protocol Buffers and copies of its note.
 The rest is the objects that track a request, with no site above 350 bytes. **The goal of 5 KB is missed.** It needs staging in the flat encoding that commits use, and pooled requests.
+
+## A third pass: the fingerprint, and what is left
+
+**The goals of 70 µs and 5 KB are still missed:** with a node down, the loops take about 135 µs, and the nodes allocate 8.4 KB per save.
+
+The port thread now computes each commit's fingerprint, [as compression needs](value-compression.md#the-design). The objection above, that it would have to encode the commit again, was wrong: the digest can be computed from the request's own fields.
+SHA-256 fell from 3.7% of the loops' samples to 1.4%, in two profiles with different notes. On an idle machine the loops took 137 µs before and 135 after, in one run each, which is within the noise.
+
+These are async-profiler's samples of real nodes with one down, at 9,400 saves/s of `cedarleaf-text` on a starved machine, where the loops took 113 µs. That build ran without uncommon traps.
+
+| Part of a loop | Share |
+|---|---:|
+| Applying entries, of which 15 on leaders with their callbacks | 27% |
+| Calls: validations, commits, reads and staging | 17% |
+| Replies to calls, and the work that they resume | 12% |
+| Ticks, which are per second, with 1.4 for checkpoints | 7.5% |
+| Decoding and admitting requests | 6% |
+| Raft's rounds, flushes and messages | 7% |
+| Polling, reading and writing sockets | 5% |
+
+No method has over 3.1%. Nothing else was built, since each candidate is below what three runs can show:
+
+| Candidate | Upper bound | Note |
+|---|---:|---|
+| Response encoding on another thread | 2.1% | Mostly the copy of a value that is valid only during the call |
+| Waking the log thread less often | 1.1% | It is already once per turn, like each socket write and each stream's wake-up |
+| Prefetching the index and the ID tables | 5% | They are first touches of cold memory, as in the first pass |
+| Followers apply after the turn's frames have left | No CPU; by calculation 7% of a hop | An apply can need another flush of its replica |
+| Spreading the checkpoints that precede a flush | No CPU | They take 2 to 3 ms at once at 8,000 saves/s, twice a minute on each loop. At the peak that is about 10 ms, which matters above p99 |
+| Pooling the objects that track a request | About 45% of the allocation | Over twenty classes with several owners, and none above 4% |
+
+A fourth loop on six cores, which the model of [group-cost.md](group-cost.md#the-cost) favors, was worse in a run on the idle machine: a p99 of 165 and 189 ms.
+The other threads are as flat. The port's are 40% system calls, and no method of the disk threads has over 8%.

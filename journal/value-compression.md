@@ -1,7 +1,7 @@
 # Compressing values once
 
-**Not adopted.** The branch `zstd` (42f9ad1f1) has a working prototype of both variants. It saves a third of the traffic between nodes on text,
-but adds work to the event loops, which limit the save's latency. If it is taken up, it belongs in the clients, and only once fingerprints are computed off the loops.
+**The Java client compresses, and the entry node verifies off its loops.** [docs/compression.md](../docs/compression.md) has the behavior and the format.
+With text, a save writes 8.5 KB in place of 11.1, at the same CPU time on the loops. **The goal of 6.5 KB is missed with all nodes up,** and met with one down.
 
 ## The problem
 
@@ -25,7 +25,7 @@ Level 1 is the only sensible one. Failing to compress a random note is not free,
 
 ## The prototype
 
-A put's stored value is either plain, or an envelope: an 8-byte magic number, the plain size and a zstd frame. A plain value that begins with the
+The branch `zstd` (42f9ad1f1) had both variants. A put's stored value is either plain, or an envelope: an 8-byte magic number, the plain size and a zstd frame. A plain value that begins with the
 magic number is always wrapped. The log, the store, snapshots and repair thus need no change, and old data needs no migration.
 
 - **In the client.** A header declares that the call carries stored values. The node's port thread decompresses each once to verify it, since
@@ -35,7 +35,7 @@ magic number is always wrapped. The log, the store, snapshots and repair thus ne
 In both, the home shard's loop decompresses the value again for the commit's fingerprint. That must cover the plain bytes, or a
 resend by another client, or across an upgrade or a new version of zstd, would get `ID_REUSED`.
 
-## Measurements
+### Its measurements
 
 Three nodes with 6 shards, 6,000 saves/s, on a machine with a load of 60 to 150 on 32 cores. Total CPU per save varied by a factor of 1.5 between equal runs, with
 the batch sizes, so it decides nothing. The CPU rows are therefore the samples inside the codec's methods, from one profile each. All runs passed verification.
@@ -59,11 +59,54 @@ At 40,000 saves/s the loops are 90% busy at 130 µs per save with a node down, s
 
 A value written by the Java client was read back unchanged over HTTP and by the 0.7.0 command. Nothing else was tested.
 
-## What the prototype lacks
+## The design
 
-- The entry node should hash a value while it verifies it, and pass the digest on. That leaves one decompression, off the loops.
-- The limits of a result, a staged transaction and the pages of scans, feeds and backups count stored bytes. A few KB of envelopes can therefore expand beyond the
-  message limit, on a loop and outside the memory budget. The client also validates its request after compression.
-- For callers without the header, the loop searches each read result for the magic number byte by byte, which cost 13 µs per save with random notes. It should walk the fields.
-- The simulation bypasses both conversions. The erasure tests search files for plain bytes, and would pass without checking anything.
-- The TypeScript client uses JSON and supports Node.js 20, whose `zlib` has no zstd. It would always get the entry node's variant.
+**The client won the comparison:** 30 µs on the nodes against 90 in the table above, and half the bytes on the client's own link. The entry node's variant was not rebuilt or measured again.
+Its one advantage is that it would also compress the writes of HTTP callers. Those stay plain, since the TypeScript client uses JSON and supports Node.js 20, whose `zlib` has no zstd.
+
+| The prototype's defect | Now |
+|---|---|
+| The home's loop decompressed each value again, for the fingerprint | The port thread hashes the plain bytes while it verifies them, and the commit carries its fingerprint. That holds for plain commits too, so no loop hashes a commit. Only a staged step is still decompressed on loops, for its digest: 1.0% of their samples |
+| Limits counted stored bytes, so a few KB could expand beyond any budget | Transactions, results and pages count the plain size in the header. An envelope expands at most 16 times, which bounds every place that still counts stored bytes, and the work that a request can buy with its size |
+| A loop searched each result for the magic number byte by byte | It walks the fields. It decompresses up to 16 KiB for an old caller, and hands more to another thread, within the memory budget |
+| A header declared stored values, so a node of 0.7.0 would have stored envelopes as values | A field of the request declares them, which such a node refuses. The client sets it only after a node has repeated its header |
+| Each kind of message had its own conversion | One walk derived from the descriptors. A standby's change batches were added at the same time, and needed none |
+
+Options that I rejected:
+
+| Option | Why not |
+|---|---|
+| A codec flag in each row, in place of the magic number | The log, the index, the value cache, blob files, snapshots and repair would all carry it. The magic number costs an escape, and misreads a value from before 0.8.0 that begins with the same 8 bytes, which no release has published |
+| A fingerprint over the value's own hash, which the envelope could carry | Stored outcomes and backups have the old fingerprints, and a resend across the upgrade must match them |
+| Trusting the client's envelope | One malformed value would make its key, and every scan, feed and backup over it, unreadable |
+| Padding a value that compresses more than 16 times | It stays plain. Prose never reaches that ratio |
+
+## Results
+
+One thread on a busy machine, with notes of `cedarleaf`'s sizes cut from this journal, in six passes. They keep 53% of their bytes.
+
+| Per note | µs | Allocated bytes |
+|---|---:|---:|
+| Compress text | 14 to 22 | 1,190 |
+| Decompress it | 5.3 to 7.8 | 3,200 |
+| Reject a random note by its sample | 0.13 to 0.29 | |
+
+`headline` at 40,000 saves/s on 3 x 6 cores of an idle machine and its real disk. Each row is **one run,** with all nodes up / one down. The generator's lag voided the text run, so it gives counts and no latency.
+
+| Notes | Written per save, bytes | Allocated, bytes | CPU, µs | Loop CPU, µs |
+|---|---|---|---|---|
+| Incompressible, before this change | 11,060 / 8,086 | 9,505 / 8,335 | 337 / 237 | 209 / 137 |
+| Text, compressed | 8,538 / 6,090 | 9,782 / 8,427 | 361 / 247 | 209 / 135 |
+
+In two simultaneous runs of the new code on a starved machine, the nodes sent each other 7.6 KB per save with random notes and 5.0 KB with text, and their data took 1,238 and 853 MiB.
+
+## zstd stalled the client's collector
+
+In the void run, the client's threads lagged by 60 to 130 ms in every second. The first version passed arrays to zstd, which makes each call a JNI critical region, and ZGC stops every thread that enters one while it waits for the others to leave theirs.
+A loop of two threads on a busy machine showed 2 such stalls a second, of up to 14 ms. With direct buffers it shows none, and a compression allocates 1.2 KB in place of 4.2. **That these stalls were the whole lag is not shown.**
+
+## Tests
+
+`CompressionTest` runs a real cluster with the Java client, a plain gRPC caller and HTTP. The fault harness pads its values with compressible text, and passed a run of a minute with kills, pauses and wipes.
+By a script outside the suite, the 0.7.0 command read and exported compressed values, and the new client wrote to and read from a 0.7.0 node.
+The simulation bypasses the port, so its values stay plain. `ErasureTest` had padded its markers with Base64, which now compresses and would have hidden them from its search; it uses random bytes.

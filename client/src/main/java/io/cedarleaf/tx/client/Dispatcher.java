@@ -205,6 +205,7 @@ final class Dispatcher {
       }
       Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
       if (call != null) {
+        router.recordEntryResponse(call, node, response, nowNanos);
         router.recordBatchDelay(node, response.getBatchDelayMicros(), nowNanos);
         handleResponse(call, response, node);
         detector.refreshMap(node, nowNanos);

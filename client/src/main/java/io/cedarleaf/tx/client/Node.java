@@ -3,6 +3,7 @@ package io.cedarleaf.tx.client;
 import io.cedarleaf.tx.client.Transport.SerializedRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the client knows about one endpoint. */
 final class Node {
@@ -24,6 +25,9 @@ final class Node {
   long batchDelayTimeNanos;
 
   long batchSentNanos;
+
+  /** Until when calls for other leaders bypass this node. Null if they never did. */
+  @Nullable Long bypassEndNanos;
 
   /** Whether the node has shown that it belongs to the cluster. */
   boolean verified;

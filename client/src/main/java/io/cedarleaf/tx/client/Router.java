@@ -7,7 +7,9 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.FeedRequests;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Chooses a node for each request, from the cluster map, leader hints and node availability. */
 final class Router {
   private static final long MAX_BATCH_NANOS = 25_000_000;
+  private static final long MAX_ENTRY_RESPONSE_NANOS = 500_000_000;
+  private static final long ENTRY_BYPASS_NANOS = 10_000_000_000L;
 
   /**
    * From this size on, the reads of a hot counter enter at the other nodes of its leader's column,
@@ -188,6 +192,9 @@ final class Router {
               && hotSlots.containsSlot(call.slot);
       Node entry =
           isHotRead || entryPolicy.usesRow(leader, nowNanos) ? findEntry(leader, isHotRead) : null;
+      if (entry != null && entry.bypassEndNanos != null && entry.bypassEndNanos - nowNanos > 0) {
+        entry = null;
+      }
       if (entry != null && entry.isServing()) {
         return entry;
       }
@@ -196,6 +203,14 @@ final class Router {
       }
     }
     return chooseNode(call, null);
+  }
+
+  /** An entry node only saves packets, so one that is short of CPU time is bypassed for a while. */
+  void recordEntryResponse(Call call, Node node, Response response, long nowNanos) {
+    if (response.getRefusal().getCode() == RefusalCode.OVERLOADED
+        || (!call.isWatch() && nowNanos - call.sentNanos > MAX_ENTRY_RESPONSE_NANOS)) {
+      node.bypassEndNanos = nowNanos + ENTRY_BYPASS_NANOS;
+    }
   }
 
   /** Returns the node of this client's row in the column of leader. */

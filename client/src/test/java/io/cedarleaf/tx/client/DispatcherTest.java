@@ -347,6 +347,28 @@ class DispatcherTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bypassesAnEntryNodeThatIsLateOrOverloaded(boolean isLate) {
+    cluster.mapResponse = createGridMapResponse(16);
+    var client = cluster.createClient();
+    Response paced = COMMITTED.toBuilder().setBatchDelayMicros(10_000).build();
+    cluster.handler = request -> paced;
+    String entry = Iterables.getLast(sendCommits(client));
+    assertThat(entry).isNotEqualTo("n:0");
+
+    cluster.handler = request -> null;
+    var commit = client.commit(ID, STEPS);
+    cluster.advanceMillis(isLate ? 600 : 20);
+    cluster.handler = request -> paced;
+    cluster.respond(Iterables.getLast(cluster.sends), isLate ? paced : OVERLOADED);
+
+    assertThat(sendCommits(client)).containsOnly("n:0");
+    assertThat(commit).isCompleted();
+    cluster.advanceMillis(10_000);
+    assertThat(sendCommits(client)).endsWith(entry);
+  }
+
+  @ParameterizedTest
   @CsvSource({"8, false", "9, true", "16, true"})
   void sendsOnlyTheReadsOfAHotSlotThroughAnotherNode(int nodeCount, boolean expectsEntry) {
     cluster.mapResponse = createGridMapResponse(nodeCount);

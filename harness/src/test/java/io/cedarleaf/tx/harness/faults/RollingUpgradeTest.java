@@ -67,11 +67,22 @@ class RollingUpgradeTest {
     try (var temporary = new TemporaryCluster("upgrade", settings)) {
       cluster = temporary.getCluster();
       cluster.setZoneCount(NODE_COUNT);
-      cluster.setLauncher(nodeId -> upgradedIds.contains(nodeId) ? SUCCESSOR_LAUNCHER : List.of());
+      cluster.setLauncher(
+          nodeId -> upgradedIds.contains(nodeId) ? SUCCESSOR_LAUNCHER : createPreviousLauncher());
       cluster.start(LocalCluster.START_TIMEOUT);
       runUnderLoad(temporary.getDirectory());
       temporary.deleteDirectoryOnClose();
     }
+  }
+
+  /**
+   * The property upgrade.previousCommand names the bin/cedartx of another build to upgrade from.
+   */
+  private static List<String> createPreviousLauncher() {
+    String command = System.getProperty("upgrade.previousCommand");
+    String script =
+        "until [ \"$1\" = node ]; do shift; done; CEDARTX_JAVA_OPTIONS=-Xmx512m exec \"$0\" \"$@\"";
+    return command == null ? List.of() : List.of("sh", "-c", script, command);
   }
 
   private void runUnderLoad(Path directory) throws Exception {

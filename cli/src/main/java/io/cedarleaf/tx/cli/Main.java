@@ -158,9 +158,9 @@ public final class Main {
               arguments[0]);
       return CommandLine.ExitCode.USAGE;
     }
-    command
-        .getErr()
-        .println(("error: " + exception.getMessage()).replace(AttachedText.ESCAPE_PREFIX, ""));
+    // picocli starts its messages about groups of options with "Error: ".
+    String message = String.valueOf(exception.getMessage()).replaceFirst("^Error: ", "");
+    command.getErr().println("error: " + message.replace(AttachedText.ESCAPE_PREFIX, ""));
     UnmatchedArgumentException.printSuggestions(exception, command.getErr());
     if (command.getSubcommands().isEmpty() || exception instanceof UnmatchedArgumentException) {
       command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");

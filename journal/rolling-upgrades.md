@@ -55,3 +55,13 @@ The simulation runs only one code base, so it cannot notice that both of its rel
 | Schemas, encoders with fixed input, and a recorded log that is only replayed | Chosen. The replay compares digests, which are independent of timing by design |
 
 A new field behind a missing gate passes all of these, once it is recorded under the new version. Only a run against the previous binary finds that.
+
+Five deliberate changes each failed their test: the base of one varint in an entry, the key of a state row, a new field in a report, the magic number of a log frame, and the wire version.
+
+## Results
+
+- 900 simulated seeds with upgrades pass. In them, nodes were upgraded 2,253 times and rolled back 2,200 times, 290 finalizations began under faults, and 445 processes stopped for their version.
+- `RollingUpgradeTest` ran on a shared machine with a load average of 50 to 130 on 32 cores, where a start took 10 to 20 s. At 200 saves per second, one of the first two runs shed one save and 219 reads as `OVERLOADED`,
+  with a commit p99 of 1 s. The test now uses four closed-loop savers, since a fixed rate asserts the machine's speed, and its nodes run without the optimizing compiler.
+  With that compiler off, three more runs at 200 per second failed no save, nor did one that upgraded from a separate build.
+- On three idle nodes with six shards, `cluster upgrade finalize` took 5.5 s, the command's own start included.

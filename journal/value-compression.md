@@ -1,7 +1,7 @@
 # Compressing values once
 
 **The Java client compresses, and the entry node verifies off its loops.** [docs/compression.md](../docs/compression.md) has the behavior and the format.
-With text, a save writes 8.5 KB in place of 11.1, at the same CPU time on the loops. **The goal of 6.5 KB is missed with all nodes up,** and met with one down.
+With text, a save writes 7.9 to 8.5 KB in place of 11.1, at the same CPU time on the loops. **The goal of 6.5 KB is missed with all nodes up,** and met with one down.
 
 ## The problem
 
@@ -91,19 +91,22 @@ One thread on a busy machine, with notes of `cedarleaf`'s sizes cut from this jo
 | Decompress it | 5.3 to 7.8 | 3,200 |
 | Reject a random note by its sample | 0.13 to 0.29 | |
 
-`headline` at 40,000 saves/s on 3 x 6 cores of an idle machine and its real disk. Each row is **one run,** with all nodes up / one down. The generator's lag voided the text run, so it gives counts and no latency.
+`headline` at 40,000 saves/s on 3 x 6 cores of an idle machine and its real disk. Each row is **one run,** with all nodes up / one down. The generator's lag voided the first text run, so it gives counts and no latency.
 
 | Notes | Written per save, bytes | Allocated, bytes | CPU, µs | Loop CPU, µs |
 |---|---|---|---|---|
 | Incompressible, before this change | 11,060 / 8,086 | 9,505 / 8,335 | 337 / 237 | 209 / 137 |
 | Text, compressed | 8,538 / 6,090 | 9,782 / 8,427 | 361 / 247 | 209 / 135 |
+| The same with direct buffers, and other changes of that hour | 7,867 / 6,411 | 9,375 / 7,934 | 338 / 248 | 205 / 138 |
 
 In two simultaneous runs of the new code on a starved machine, the nodes sent each other 7.6 KB per save with random notes and 5.0 KB with text, and their data took 1,238 and 853 MiB.
 
 ## zstd stalled the client's collector
 
 In the void run, the client's threads lagged by 60 to 130 ms in every second. The first version passed arrays to zstd, which makes each call a JNI critical region, and ZGC stops every thread that enters one while it waits for the others to leave theirs.
-A loop of two threads on a busy machine showed 2 such stalls a second, of up to 14 ms. With direct buffers it shows none, and a compression allocates 1.2 KB in place of 4.2. **That these stalls were the whole lag is not shown.**
+A loop of two threads on a busy machine showed 2 such stalls a second, of up to 14 ms. With direct buffers it shows none, and a compression allocates 1.2 KB in place of 4.2.
+In the next run on the idle machine, the client's lag was 1.6 and 1.1 ms at p99, and the commit p99 45 and 42 ms. Its phase with a node down was void again, now by a lag of 30 ms on the generator's sending threads.
+They compress, and took 53 µs per save. **The cause of that lag is not known.**
 
 ## Tests
 

@@ -49,3 +49,9 @@ The simulation runs the server's side and `ChangeWindow`, but has its own driver
 One run on real processes had transactions of 32 MiB, a range deletion of 60,000 keys with 9,999 adds into the range, 300 range deletions in a row, values with a TTL and compressed values. After a switchover from 4 shards to 1, the exports of both clusters were equal.
 
 `bin/cedartx` ran all short commands without the optimizing compiler. That included the continuous backup, which hashes every byte with SHA-256, so these commands now have it. The gain was not measured by itself.
+
+## Measurements
+
+[docs/standby.md](../docs/standby.md#measurements) has two promotions. At 5,000 saves/s the backup process used about 25 µs of CPU per save and the follower about 40 µs, by `ps` over 60 s. That suggests 1 and 1.6 cores at the peak rate.
+
+One attempt at 40,000 saves/s, `tools/benchmark/feeds --ram-disk`, was ended after 420 s without output. Its phases alone take 375 s, and it printed only after the verification, so that may be all that happened. It now prints first. The lag at that rate and a feed's cost per save remain unmeasured. At 1,000 saves/s, four consumers had each commit after 0.24 s at p99, and the backup after 2.4 s.

@@ -1,13 +1,15 @@
 """Measures one load without a feed, with consumers, with a backup, and again without a feed.
 
 With --standby, the only phase has a backup and a standby, and ends with a kill and a promotion.
-Consumers, the backup and the standby share the generator's cores.
+Consumers, the backup and the standby share the generator's cores. With the defaults, the load
+lasts over six minutes, and its verification follows.
 """
 
 import argparse
 import json
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -15,7 +17,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from .__main__ import CHECKOUT, Benchmark, create_parser, parse_arguments
+from .__main__ import CHECKOUT, MARGIN_SECONDS, Benchmark, create_parser, parse_arguments
 from .cluster import NODE_COUNT, Node, pin_command
 from .phase import Phase, measure_phase
 
@@ -138,6 +140,12 @@ class FeedBenchmark(Benchmark):
             f" lost_s={kill_time - convert_timestamp(timestamp):.1f}"
         )
 
+    def print_phases(self) -> None:
+        time.sleep(MARGIN_SECONDS)
+        for phase in self.phases:
+            self.print_phase(phase)
+        sys.stdout.flush()
+
     def print_phase(self, phase: Phase) -> None:
         window = f"--window={phase.name}={phase.start_time}-{phase.end_time}"
         report = self.run_command("report", self.timeline_file, window)["windows"][0]
@@ -171,14 +179,14 @@ def main() -> None:
         if arguments.standby:
             endpoints = benchmark.start_standby()
             benchmark.measure_promotion(benchmark.start_generator(), endpoints)
+            benchmark.print_phases()
         else:
             generator = benchmark.start_generator()
             benchmark.measure_feeds(generator.pid)
             stop_file.touch()
+            benchmark.print_phases()  # The verification takes minutes.
             result = json.loads(generator.communicate()[0])
             print(f"whole_run: verified={result['verified']} failed_saves={result['failed_saves']}")
-        for phase in benchmark.phases:
-            benchmark.print_phase(phase)
 
 
 if __name__ == "__main__":

@@ -132,6 +132,6 @@ as the *cause* of a delay. Here it only removes delay, so a busy node waits no l
 - **The first version spent the slack that a failure needs.** After the loss of a zone, the viral counter's node stayed saturated, while the mean node kept its high rate. A node's delay does not limit
   the replication rounds of its peers, which is the probable cause. A loop now also follows its peers' utilization, halves its rate instead of cutting it by a quarter, and does so when a peer falls silent. These three were not measured apart.
 - The gain costs up to twice the CPU time, and arrives about 4 s after the load. Up to five nodes already have the highest rate, and are unaffected.
-- **It was not run on real machines.** Those above were 65% busy, close to the threshold of 70%, so their gain may be small. A bottleneck outside the node's cores shows only in the round trip, which the simulation did not exercise.
+- **On real machines it did not hold, and [an adaptive limit of the delay](growth.md) replaced it.** The expectation was this: those above were 65% busy, close to the threshold of 70%, so their gain may be small. A bottleneck outside the node's cores shows only in the round trip, which the simulation did not exercise.
 
 **One link for each pair of nodes was not built.** A frame belongs to one loop, without locks. Sharing it needs a handoff between threads for each record, in the path of small clusters too unless there are two designs.

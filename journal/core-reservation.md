@@ -62,3 +62,5 @@ A commit waits for point loads, and for room in the store's backlog, which the s
 can [pass for a slow disk](even-loops.md). In 80c120c36 they shared the cores of the log and the port in the normal class. Compactions and the compiler stayed in the idle class.
 By the second table it may cost up to 1 ms at the median, and 5 ms at p99, when cores are not short.
 [Three runs on a RAM disk](peak-measurements.md) could not separate its effect on commit latency from the noise; the log sync's p99 rose by about 2 ms. So it was reverted. It was not measured with 4 cores, where cores are short.
+
+A [later trace](slow-commits.md#with-a-node-down-the-loops-decide) showed writes that waited for seconds. Only the writes and point loads now have the normal class, on their own threads, and no background thread runs on a loop's core.

@@ -87,6 +87,6 @@ Against that, a shard could no longer move, elect a leader, be quarantined or be
 
 ## Decision
 
-**Each shard stays one Raft group with its own log,** and a busy loop proposes at most 5,000 entries a second, unless that would delay a command by more than 2 ms. A node with at most two requests in progress never waits.
+**Each shard stays one Raft group with its own log.** The limit of 5,000 entries a second was kept at first, and then deleted: [switched within runs](slow-commits.md#with-a-node-down-the-loops-decide), it only added latency.
 
-A split therefore creates a new group. With more than ten active leaders on a loop, entries grow again, by 500 a second for each, so a split should follow a shard's size or load, and go to another loop.
+A split therefore creates a new group. Each active leader adds entries to its loop, so a split should follow a shard's size or load, and go to another loop.

@@ -44,6 +44,7 @@ The budget of a save on the loops, at 40,000 saves/s with one node down, in µs:
 | The goal, at 70% utilization | 105 | 70 |
 | Used by saturated loops at 0.7.0 | | About 90 |
 | Used with [spaced entries](group-cost.md#real-nodes), before the [second pass](loop-cost.md#a-second-pass-for-080), on a RAM disk | 129 to 133 | Not measured |
+| Used by the final code, without spaced entries | 136 to 143 | 93, in one run that spaced them half of the time |
 
 Utilization is no measure of headroom: a loop with spare time makes shorter turns, and stays 80 to 90% busy. What counts is the cost at saturation, c. A commit takes its two syncs, two waits for a round,
 and about 17 turns of F / (1 - c / available), where F is [a turn's fixed cost](group-cost.md#the-cost). The measured p50 of 9 to 15 ms thus means turns of about 0.4 to 0.7 ms, and a p99 of 25 ms permits 1.3 ms.
@@ -60,6 +61,8 @@ The profile of real loops with a node down, on a saturated machine at 10,000 sav
 | Decoding, checking and admitting requests | 6% |
 | Writing entries to the log and to frames | 4% |
 | Across those: CRC-32C, copies, SHA-256 | 4%, 7%, 3% |
+
+[A trace of the slowest commits](slow-commits.md#what-remains) accounts for the rest of the p99.
 
 ## What is left to try
 

@@ -50,3 +50,5 @@ and each brings its overhead. A device with parallel queues may differ; none was
 Overlap and chaining gain nothing. Prefill does: about 1.4 ms per frame on new files, half of it because a sync of written blocks changes no metadata.
 But it writes every byte of the log twice, about 8 KB more per save, and [written bytes](written-bytes.md) decide the p99 with all nodes up. It doubles an SSD's wear too.
 It could pay where frames are a few KiB, since the pattern then costs no more than `log.end`; that would halve a lone client's wait for the disk. It needs a second set of recovery rules, and was not built.
+
+In real nodes, [omitting the second sync](slow-commits.md#the-second-sync) shortens the median commit by at most 2 ms.

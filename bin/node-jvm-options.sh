@@ -6,6 +6,7 @@ node_linux_options="-XX:+UseTransparentHugePages"
 # Up to half of the heap is young; a fixed size would use up G1's reserve, and cause full collections.
 # What survives one collection is long-lived, and is copied once.
 # Unloading classes and compiled code would pause the node for 25 ms in each marking cycle.
-node_collector_options="-XX:+UseG1GC -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=20 -XX:G1MaxNewSizePercent=50 -XX:MaxTenuringThreshold=0 -XX:-ClassUnloadingWithConcurrentMark"
+# Without that, each growth of the metaspace beyond MetaspaceSize causes a full collection.
+node_collector_options="-XX:+UseG1GC -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=20 -XX:G1MaxNewSizePercent=50 -XX:MaxTenuringThreshold=0 -XX:-ClassUnloadingWithConcurrentMark -XX:MetaspaceSize=256m"
 # A user's option that matches this pattern replaces node_collector_options.
 other_collector_pattern="-XX:[+]Use(Z|Shenandoah|Serial|Parallel)GC"

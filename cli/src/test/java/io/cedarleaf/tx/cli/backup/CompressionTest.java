@@ -266,12 +266,11 @@ class CompressionTest {
     assertThat(listValues(client.execute(createRead(spreadKeys.subList(1, EXCESSIVE_COUNT)))))
         .hasSize(EXCESSIVE_COUNT - 1);
     // A page of a scan has up to 3 MiB.
-    ReadResult page =
-        client
-            .execute(
-                Request.newBuilder().setScan(ScanRequest.newBuilder().setPartition("page")).build())
-            .getReadResult();
-    assertThat(page.getRecordsCount()).isBetween(1, 12);
+    for (boolean isReverse : List.of(false, true)) {
+      ReadResult page =
+          client.scan(ScanRequest.newBuilder().setPartition("page").setReverse(isReverse).build());
+      assertThat(page.getRecordsCount()).as("isReverse=%s", isReverse).isBetween(1, 12);
+    }
   }
 
   @Test

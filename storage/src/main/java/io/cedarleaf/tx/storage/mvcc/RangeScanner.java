@@ -2,7 +2,6 @@ package io.cedarleaf.tx.storage.mvcc;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
@@ -207,9 +206,8 @@ final class RangeScanner {
         throw new InvalidRequestException(
             RefusalCode.UNAVAILABLE, "a row was removed during the scan; send the scan again");
       }
-      reader.addResultBytes(value.length);
       return RecordReader.describeRow(key, recordKey, row)
-          .setValue(UnsafeByteOperations.unsafeWrap(value))
+          .setValue(reader.chargeValue(value))
           .setExpiresAt(recordKey.getExpiresAt(row));
     }
     KeyRecord.Builder record = reader.readContent(key, recordKey, row);

@@ -156,9 +156,8 @@ final class RecordReader {
     if (value == null) {
       return readRecords(request, /* reservedBytes= */ 0);
     }
-    addResultBytes(ValueEnvelope.getPlainSize(value, 0, value.length));
     KeyRecord.Builder record = describeRow(request.getKeys(0), recordKey, row);
-    record.setValue(UnsafeByteOperations.unsafeWrap(value));
+    record.setValue(chargeValue(value));
     var result = ReadResult.newBuilder().setSnapshot(request.getSnapshot()).addRecords(record);
     return Response.newBuilder().setReadResult(result).build();
   }
@@ -270,11 +269,8 @@ final class RecordReader {
   KeyRecord.Builder readContent(Key key, RecordKey recordKey, byte[] row) {
     KeyRecord.Builder record = describeRow(key, recordKey, row);
     if (record.getKind() == RecordKind.VALUE) {
-      record.setValue(UnsafeByteOperations.unsafeWrap(getCursor().getValue()));
+      record.setValue(chargeValue(getCursor().getValue()));
       record.setExpiresAt(recordKey.getExpiresAt(row));
-      // mutation envelope-result-limit: replace `ValueEnvelope.getPlainSize(record.getValue())`
-      // with `record.getValue().size()`
-      addResultBytes(ValueEnvelope.getPlainSize(record.getValue()));
     } else if (record.getKind() == RecordKind.COUNTER) {
       record.setCounter(readCounter(recordKey, row).total());
     }
@@ -362,6 +358,13 @@ final class RecordReader {
         .setTransactionId(recordKey.getTransactionId(row))
         .setStepIndex(recordKey.getStepIndex(row))
         .build();
+  }
+
+  /** Adds the plain size of a put's stored value to the result's size, and wraps that value. */
+  ByteString chargeValue(byte[] stored) {
+    // mutation envelope-result-limit: replace statement with `addResultBytes(stored.length);`
+    addResultBytes(ValueEnvelope.getPlainSize(stored, 0, stored.length));
+    return UnsafeByteOperations.unsafeWrap(stored);
   }
 
   void addResultBytes(long sizeBytes) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.harness.faults;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeTest {
   private static final int NODE_COUNT = 3;
   private static final int SHARD_COUNT = 6;
+  private static final int MAX_WIPE_COUNT = 20;
 
   /** A fixed rate can exceed what a busy machine serves, and the nodes then rightly shed load. */
   private static final int SAVER_COUNT = 4;
@@ -50,11 +52,35 @@ class RollingUpgradeTest {
           "JDK_JAVA_OPTIONS=-D%s=%s"
               .formatted(Release.TEST_CLASS_PROPERTY, TestRelease.class.getName()));
 
+  private interface ThrowingRunnable {
+    void run() throws Exception;
+  }
+
   private final Set<Integer> upgradedIds = new HashSet<>();
   private LocalCluster cluster;
 
   @Test
   void failsNoSaveDuringUpgradeRollbackAndFinalization() throws Exception {
+    runScenario(
+        () -> {
+          upgradeAndRollBack();
+          finalizeUpgrade();
+        },
+        /* permitsFailedSaves= */ false);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "upgrade.faults", matches = "true")
+  void losesNothingToKillsWipesAndOldCopies() throws Exception {
+    runScenario(
+        () -> {
+          injectFaultsWhileReleasesAreMixed();
+          injectFaultsAroundFinalization();
+        },
+        /* permitsFailedSaves= */ true);
+  }
+
+  private void runScenario(ThrowingRunnable scenario, boolean permitsFailedSaves) throws Exception {
     var settings =
         new LocalCluster.Settings(
             NODE_COUNT,
@@ -70,7 +96,7 @@ class RollingUpgradeTest {
       cluster.setLauncher(
           nodeId -> upgradedIds.contains(nodeId) ? SUCCESSOR_LAUNCHER : createPreviousLauncher());
       cluster.start(LocalCluster.START_TIMEOUT);
-      runUnderLoad(temporary.getDirectory());
+      runUnderLoad(temporary.getDirectory(), scenario, permitsFailedSaves);
       temporary.deleteDirectoryOnClose();
     }
   }
@@ -85,7 +111,7 @@ class RollingUpgradeTest {
     return command == null ? List.of() : List.of("sh", "-c", script, command);
   }
 
-  private void runUnderLoad(Path directory) throws Exception {
+  private void runUnderLoad(Path directory, ThrowingRunnable scenario, boolean permitsFailedSaves) throws Exception {
     Path stopFile = directory.resolve("stop");
     Path saveFile = directory.resolve("saves.history");
     WorkloadOptions saveOptions =
@@ -115,8 +141,7 @@ class RollingUpgradeTest {
                     () -> Files.exists(stopFile)));
     try {
       waitForCommits();
-      upgradeAndRollBack();
-      finalizeUpgrade();
+      scenario.run();
       waitForCommits();
     } finally {
       Files.createFile(stopFile);
@@ -124,7 +149,9 @@ class RollingUpgradeTest {
 
     WorkloadReport report = saves.get();
     System.out.println(report.formatText());
-    assertThat(report.failedSaves()).as(report.formatText()).isZero();
+    if (!permitsFailedSaves) {
+      assertThat(report.failedSaves()).as(report.formatText()).isZero();
+    }
     assertThat(report.verified()).as(report.formatText()).isTrue();
     assertThat(report.committed()).isPositive();
     CheckResult check =
@@ -166,11 +193,86 @@ class RollingUpgradeTest {
           .hasSize(2);
     }
     node.kill();
-    upgradedIds.remove(0);
+    checkOnlySuccessorStarts(0);
+  }
+
+  private void checkOnlySuccessorStarts(int nodeId) throws Exception {
+    upgradedIds.remove(nodeId);
     assertThatThrownBy(() -> cluster.start(LocalCluster.START_TIMEOUT))
         .hasMessageContaining("finalized at cluster version 2");
-    upgradedIds.add(0);
+    upgradedIds.add(nodeId);
     cluster.start(LocalCluster.START_TIMEOUT);
+  }
+
+  /** Each release installs snapshots that only the other one can have sent. */
+  private void injectFaultsWhileReleasesAreMixed() throws Exception {
+    upgradedIds.add(0);
+    cluster.getNode(0).kill();
+    startAndWaitForCommits();
+    wipeUntilSnapshotIsInstalled(0);
+    upgradedIds.add(1);
+    cluster.kill();
+    startAndWaitForCommits();
+    wipeUntilSnapshotIsInstalled(2);
+    upgradedIds.remove(0);
+    cluster.getNode(0).kill();
+    startAndWaitForCommits();
+  }
+
+  private void injectFaultsAroundFinalization() throws Exception {
+    upgradedIds.addAll(List.of(0, 1, 2));
+    cluster.kill();
+    Path dataDirectory = cluster.getNode(2).getDataDirectory();
+    Path oldCopy = dataDirectory.resolveSibling("old-copy");
+    var copyCommand = new ProcessBuilder("cp", "-a", dataDirectory.toString(), oldCopy.toString());
+    assertThat(copyCommand.start().waitFor()).isZero();
+    startAndWaitForCommits();
+
+    Future<Integer> finalization =
+        FaultsCommand.startTask(
+            () -> executeCommand(new StringWriter(), "cluster upgrade finalize --yes"));
+    cluster.waitUntil(
+        status -> status.upgrade().preparedVersion() == TestRelease.VERSION,
+        LocalCluster.START_TIMEOUT);
+    cluster.kill();
+    finalization.cancel(/* mayInterruptIfRunning= */ true);
+    startAndWaitForCommits();
+    cluster.waitUntil(
+        status -> status.upgrade().completedVersion() == TestRelease.VERSION,
+        LocalCluster.START_TIMEOUT);
+
+    cluster.getNode(1).killAndWipe();
+    checkOnlySuccessorStarts(1);
+    waitForCommits();
+    cluster.getNode(2).killAndWipe();
+    Files.move(oldCopy, dataDirectory);
+    checkOnlySuccessorStarts(2);
+    // The two repaired nodes must now serve everything.
+    cluster.getNode(0).kill();
+    waitForCommits();
+    cluster.start(LocalCluster.START_TIMEOUT);
+  }
+
+  /** A wiped node gets entries, and no snapshot, until the leaders have truncated their logs. */
+  private void wipeUntilSnapshotIsInstalled(int nodeId) throws Exception {
+    String endpoint = cluster.getEndpoints().get(nodeId);
+    long snapshotCount = 0;
+    for (int wipeCount = 0; wipeCount < MAX_WIPE_COUNT && snapshotCount == 0; wipeCount++) {
+      cluster.getNode(nodeId).killAndWipe();
+      startAndWaitForCommits();
+      snapshotCount =
+          cluster
+              .createAdminClient()
+              .fetchNodeStatus(endpoint)
+              .getEventCountsOrDefault("snapshot_installed", 0);
+      System.out.printf("node %d has installed %d snapshots%n", nodeId, snapshotCount);
+    }
+    assertThat(snapshotCount).isPositive();
+  }
+
+  private void startAndWaitForCommits() throws Exception {
+    cluster.start(LocalCluster.START_TIMEOUT);
+    waitForCommits();
   }
 
   /** Follows the procedure of docs/upgrades.md for the zone of nodeId. */

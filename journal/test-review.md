@@ -345,3 +345,37 @@ A second reading of later changes:
 | `CompactionSpaceTest`, `IoBudgetTest` | Incompressible values | The same assertions. Zeros no longer fill a table file |
 | `LongKeyTest` | Waits until the flushed files are replaced | Stricter: the earlier wait ended before the compaction, and its mutant survived |
 | `client-faults.test.ts`: isolation | Sends a request before each poll | The same conditions. The documented report needs a request that waits for a timestamp |
+
+## Tests that changed with compression, upgrades, splits and the new status page
+
+A model that had written none of these changes read the difference of every existing test, checker and mutation marker from 018be97c to the release candidate of 0.8.0.
+No marker was deleted: six moved or follow a renamed expression. These had lost strictness:
+
+| Test | Lost | Now |
+|---|---|---|
+| `status-page.test.ts` | The page's color for a full, a damaged and a blocked disk. The page now shows the server's diagnosis, so the edited node reports had no effect | `PageDiagnosisTest` has the three disks. A browser test requires that a problem alone, with all nodes up, ends the green state. `deployment/faults.test.ts` has a real partition |
+| `AbortChecker` | It accepts a conflict abort without conflicts, if the history has a commit an hour after its priority. No test covered that | Kept, since the cluster erases those details. `HistoryCheckerTest` requires a violation before that hour, and one after it if no condition could have failed |
+| `FeedChecker` | It ignores a trim of a log with an unresolved transaction. No test covered that | Kept, since the model cannot know whether that trim removes anything. `FeedCheckerTest` requires a violation once the append is resolved |
+| `SimulationTest` | Seven more exempt events, of which no test asserted `call_moved` and `split_handed_over` | `SplitSimulationTest` asserts both |
+
+These are weaker and stay so, or only look weaker:
+
+| Test | Change | Assessment |
+|---|---|---|
+| `RollingUpgradeTest` | Four closed-loop savers replace 200 saves/s, after a run on a starved machine had shed a save | **Weaker.** A closed loop builds no backlog during a pause, so it cannot show that an upgrade sheds nothing. A fixed rate in the suite would assert the machine's speed. `-Dupgrade.rate=200` is the original test |
+| `OverloadTest#failsNoSaveNearCapacityWhileALinkIsCut` | `tolerateFailure` replaces `expectFailure` for H16 | It demands the same of the product, but no longer fails once the bug is gone |
+| `AbortChecker` | The exemption holds for every earlier abort of a history with such a clock jump, and any range check counts as a cause | The history does not record when the cluster's clock jumped. Histories without a jump are checked as before |
+| `ReadChecker` | A cursor is identified with its `changed_since` | Each chain of pages has one value of it, so no check is lost |
+| `BatchingTest` | Two tests of the pacer's entry rate limit are deleted | So is the limit. The tests of the frame rate keep their numbers |
+| `LoadPlacementTest`, `ThreadPinnerTest` | New cases; disk threads are expected off the loops' cores | The earlier limits are unchanged, and the placement is the new design |
+| `HotKeySamplerTest` | The hot key has half of the requests, not a tenth, and its rate a tolerance of 16% | The test now includes the random sampling, which it bypassed. It no longer shows the error bound of the summary alone |
+| `SingleEndpointTest` | Its certificate also lists the advertised host | A node now refuses a certificate without it, as the changelog says. The assertions are unchanged |
+| `MalformedRecordTest` | It skips the kind `UNKNOWN`, and uses a higher invalid group | That kind is never decoded, and `UpgradeTest` covers its drop. A split can create group 1,000 |
+| `ShardStateTest` | It ignores three setters, by name | Stricter than the prefix before |
+| `RolledBackLogTest` | It expects the new `unverified` marks, and deletes those of its setup | Each list is still exact |
+| `LongOutageTest` | A second variant, with automatic trust | The first has the same seeds and random draws |
+| `ErasureTest` | Random bytes replace Base64 as padding | Necessary for its search. No test searches the files for an erased *compressed* value, which takes the same path as any other |
+| The drill | Its power cut has a limit on the recovery of the rate only | A new event. The other events keep their limits, and a restart has one more |
+| `status-page.test.ts` | It also ignores `ERR_EMPTY_RESPONSE` in the console | The test now pauses the node before it kills it |
+
+No test of the suite runs `Simulation.runSeedWithSplits`. Splits are not released, and that must change before they are.

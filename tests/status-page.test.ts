@@ -157,6 +157,25 @@ test("the status page follows a cluster under load through a node's failure", as
   assert.deepEqual([...requestedHosts], [getAddress(1)]);
 });
 
+test("the status page is not green while the diagnosis has a problem", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  const diagnosis = { serving: true, problems: ["The disk of node 0 is nearly full."] };
+  await page.route("**/status.json", async (route) => {
+    const report = JSON.parse(await fetchText(1, "/status.json")) as { diagnosis: object };
+    Object.assign(report.diagnosis, diagnosis);
+    await route.fulfill({ json: report });
+  });
+  await page.goto(`https://${getAddress(1)}/`);
+
+  await waitForText(page, "#health.degraded", /^12 of 12 shards are serving\.$/);
+  await waitForText(page, "#problems li", "nearly full");
+  diagnosis.serving = false;
+  await page.locator("#health.failed").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("the status page is red while most requests fail, although all shards serve", async (context) => {
   const browser = await launchBrowser();
   context.after(() => browser.close());

@@ -19,7 +19,9 @@ class SimulationTest {
   /**
    * The first is too rare for the sample. The second needs a digest that no reply returned. The
    * third fails a seed. The fourth needs a larger cluster, as in AggregationTest. The fifth needs a
-   * faulty peer, as in MalformedRecordTest. Only AutomaticTrustTest enables automatic trust. A feed
+   * faulty peer, as in MalformedRecordTest. Only AutomaticTrustTest enables automatic trust.
+   * CommitTraceTest asserts slow commits, and SplitSimulationTest and SplitHandoverTest the four
+   * events of splits. A feed
    * expires only in DeadConsumerTest. The last two need larger values, as in ChunkTest, and an old
    * copy with an old release, as in UpgradeTest.
    */

@@ -103,6 +103,8 @@ class SplitSimulationTest {
       assertThat(phase.getFailedCount()).isZero();
     }
     cluster.checkHistory();
+    assertThat(cluster.getEventCounts().get("split_handed_over")).isEqualTo(3);
+    assertThat(cluster.getEventCounts().get("call_moved")).isPositive();
   }
 
   private static Key createKey(int shardCount, int shard) {

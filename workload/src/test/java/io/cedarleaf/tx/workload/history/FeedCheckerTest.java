@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload.history;
 
+import java.util.function.Consumer;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.createCommit;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.createCommitted;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.createCounter;
@@ -64,8 +65,29 @@ class FeedCheckerTest {
         .containsOnly(Anomaly.WRONG_FEED_PAGE);
   }
 
+  @Test
+  void acceptsAnUnexpectedTrimOnlyOnALogWithAnUnresolvedAppend() {
+    Key log = Steps.key("log", "");
+    Request append = createCommit(5, Steps.append(log, ByteString.EMPTY));
+    FeedTransaction.Builder transaction = SECOND.toBuilder();
+    transaction.addChangesBuilder().setOperation(Operation.TRIM).setKey(log).setStepIndex(1);
+    FeedPage.Builder page = createPage(30, FIRST, transaction.build());
+
+    assertThat(findAnomalies(page, history -> history.recordRequest(append))).isEmpty();
+    assertThat(
+            findAnomalies(
+                page, history -> history.recordRequest(append).accept(createCommitted(5))))
+        .containsOnly(Anomaly.WRONG_FEED_PAGE);
+  }
+
   private static List<Anomaly> findAnomalies(FeedPage.Builder page) {
+    return findAnomalies(page, _ -> {});
+  }
+
+  private static List<Anomaly> findAnomalies(
+      FeedPage.Builder page, Consumer<HistoryRecorder> recordEarlierCalls) {
     var history = HistoryRecorder.createInMemory(() -> 0);
+    recordEarlierCalls.accept(history);
     history.recordRequest(createCommit(10, Steps.add(LEFT, 1))).accept(createCommitted(10));
     history
         .recordRequest(

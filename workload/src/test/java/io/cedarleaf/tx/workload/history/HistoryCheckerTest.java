@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload.history;
 
+import io.cedarleaf.tx.api.CommitTimes;
 import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.append;
 import static io.cedarleaf.tx.api.Steps.check;
@@ -374,6 +375,21 @@ class HistoryCheckerTest {
   void findsConflictWithLaterWrite() {
     recordCall(createCommit(1, check(X, ABSENT)), createConflict(X, ABSENT, 10));
     recordCommit(2, 10, add(X, 1));
+    assertAnomalies(Anomaly.FALSE_ABORT);
+  }
+
+  @Test
+  void acceptsAbortWithoutConflictsOnlyAfterAnHourAndWithACause() {
+    long hourInterval = 3_600_000_000L * CommitTimes.UNITS_PER_MICROSECOND;
+    Response.Builder erased = createAborted(AbortReason.ABORT_REASON_CONFLICT).toBuilder();
+    erased.getOutcomeBuilder().setPriority(20);
+    recordCommit(1, 10, add(X, 1));
+    recordCall(createCommit(2, check(X, ABSENT)), erased.build());
+    recordCommit(3, hourInterval / 2, add(X, 1));
+    assertAnomalies(Anomaly.FALSE_ABORT);
+    recordCommit(4, 2 * hourInterval, add(X, 1));
+    assertAnomalies();
+    recordCall(createCommit(5, check(Y, ABSENT)), erased.build());
     assertAnomalies(Anomaly.FALSE_ABORT);
   }
 

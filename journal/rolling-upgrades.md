@@ -65,3 +65,17 @@ Five deliberate changes each failed their test: the base of one varint in an ent
   with a commit p99 of 1 s. The test now uses four closed-loop savers, since a fixed rate asserts the machine's speed, and its nodes run without the optimizing compiler.
   With that compiler off, three more runs at 200 per second failed no save, nor did one that upgraded from a separate build.
 - On three idle nodes with six shards, `cluster upgrade finalize` took 5.5 s, the command's own start included.
+
+## An independent test with faults
+
+No test of real processes had a fault while releases were mixed. A model that had not written the code added `RollingUpgradeTest#losesNothingToKillsWipesAndOldCopies`, and ran it once, under both workloads.
+It took 249 s on a busy machine, so the suite runs it only with `-Dupgrade.faults=true`.
+
+| Phase | Faults |
+|---|---|
+| Mixed releases | An upgrade and a rollback by SIGKILL, a kill of all nodes, and wipes until each release had installed the other's snapshots, 7 each |
+| Finalization | A kill of all nodes as soon as the version was prepared. It completed after the restart, without the command |
+| Afterward | The old release on an empty disk, and on a copy from before the finalization. It stopped both times and named the version, and the new one then repaired that disk. Those two nodes then served alone |
+
+Both histories were valid, with 15,012 committed saves. 17 saves failed, which this test permits, since it kills all nodes three times. A reading of the version gates found no defect either.
+Not run on real processes: a join or a move while releases are mixed, and a loss of unsynced writes.

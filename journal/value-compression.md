@@ -113,3 +113,20 @@ They compress, and took 53 µs per save. **The cause of that lag is not known.**
 `CompressionTest` runs a real cluster with the Java client, a plain gRPC caller and HTTP. The fault harness pads its values with compressible text, and passed a run of a minute with kills, pauses and wipes.
 By a script outside the suite, the 0.7.0 command read and exported compressed values, and the new client wrote to and read from a 0.7.0 node.
 The simulation bypasses the port, so its values stay plain. `ErasureTest` had padded its markers with Base64, which now compresses and would have hidden them from its search; it uses random bytes.
+
+## An independent test
+
+A model that had not written this code read every path of a value, and then ran a test outside the suite, once. It found [H160](bugs/H160-reverse-scan-counts-compressed-bytes.md), and no lost or wrong value.
+
+It wrote 27 values through the Java client, the 0.7.0 client, plain gRPC and HTTP: text on both sides of each size threshold, ratios around 16, prefixes of an envelope, a nested envelope, and the magic number before a negative size or random bytes.
+Half of the commits were staged first, by a random one of the three gRPC callers.
+
+| Path | Result |
+|---|---|
+| Reads and scans by those three callers; reverse scans, `changed_since` and watches by the two that have them; reads over HTTP | Equal bytes. No page above 3 MiB, after the fix |
+| A feed's snapshot and changes, and a backup by the 0.7.0 command | Equal bytes |
+| The same reads after a wipe of each node in turn, on a promoted standby, after a restore of a continuous backup, and after `export` and `import` | Equal bytes |
+| 162 commits resent by each of the three callers, to the primary, the standby and the restored cluster | The first commit timestamp each time |
+| A transaction of exactly 32 MiB of compressed or escaped values, and one byte more | Committed and read back whole, and `LIMIT_EXCEEDED`, for each caller |
+
+Only read, and not run: conflicts, which carry no value; the repair of a damaged value and the export of a discarded replica; and compressed values with a TTL.

@@ -21,9 +21,8 @@ class SimulationTest {
    * third fails a seed. The fourth needs a larger cluster, as in AggregationTest. The fifth needs a
    * faulty peer, as in MalformedRecordTest. Only AutomaticTrustTest enables automatic trust.
    * CommitTraceTest asserts slow commits, and SplitSimulationTest and SplitHandoverTest the four
-   * events of splits. A feed
-   * expires only in DeadConsumerTest. The last two need larger values, as in ChunkTest, and an old
-   * copy with an old release, as in UpgradeTest.
+   * events of splits. A feed expires only in DeadConsumerTest. The last two need larger values, as
+   * in ChunkTest, and an old copy with an old release, as in UpgradeTest.
    */
   private static final List<String> EXEMPT_EVENTS =
       List.of(

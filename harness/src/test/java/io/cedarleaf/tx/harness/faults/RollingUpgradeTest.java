@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.harness.faults;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Real processes of this release and of its test-only successor, under load. */
 class RollingUpgradeTest {
@@ -111,7 +111,8 @@ class RollingUpgradeTest {
     return command == null ? List.of() : List.of("sh", "-c", script, command);
   }
 
-  private void runUnderLoad(Path directory, ThrowingRunnable scenario, boolean permitsFailedSaves) throws Exception {
+  private void runUnderLoad(Path directory, ThrowingRunnable scenario, boolean permitsFailedSaves)
+      throws Exception {
     Path stopFile = directory.resolve("stop");
     Path saveFile = directory.resolve("saves.history");
     WorkloadOptions saveOptions =

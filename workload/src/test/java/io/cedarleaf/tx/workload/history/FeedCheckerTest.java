@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.workload.history;
 
-import java.util.function.Consumer;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.createCommit;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.createCommitted;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.createCounter;
@@ -21,6 +20,7 @@ import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A feed starts at timestamp 15, between a commit at 10 and two at 20 and 30. */

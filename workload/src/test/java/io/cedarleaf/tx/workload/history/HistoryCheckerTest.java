@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.workload.history;
 
-import io.cedarleaf.tx.api.CommitTimes;
 import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.append;
 import static io.cedarleaf.tx.api.Steps.check;
@@ -36,6 +35,7 @@ import static io.cedarleaf.tx.workload.history.HistoryBuilder.createValue;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;

@@ -3,7 +3,7 @@
 ## Problem
 
 At 40,000 saves/s on 3 x 6 cores and one shared disk, the commit p99 was 48 to 78 ms with a node down, and over 300 ms with all nodes up. The goal is 25 ms.
-The disk was blamed for both. **It causes the larger miss, but with a node down it often adds nothing.** The goal is still missed.
+The disk was blamed for both. **It causes most of the miss whenever its host limits writes; without that, the p99 with a node down is 21 to 28 ms.** The goal is still missed: [the last runs](../docs/performance.md#headline) met that limit in both phases.
 
 ## Method
 
@@ -53,11 +53,11 @@ Their profile is flat: messages 30%, applies 24%, system calls 15%, and no metho
 
 | Change | Measured | Verdict |
 |---|---|---|
-| The store's writes and point loads get threads of the normal class, and background threads leave the loops' cores | Before, 1,458 batches in 84 s waited over 15 ms for the writer, up to 13 s after a failover. Afterward 2 did in 36 s. Within one run, the p99 went from 27 to 24 ms with a node down; with all up the disk hid any effect | Kept |
+| The store's writes and point loads get threads of the normal class, and background threads leave the loops' cores | In a run that alternated three earlier placements, 1,458 batches in 84 s waited over 15 ms for the writer, up to 13 s after a failover. With the new one alone, 2 did in 36 s. Within one run, the p99 went from 27 to 24 ms with a node down; with all up the disk hid any effect | Kept |
 | No [limit on the rate of entries](group-cost.md) | In four runs with a node down, the p50 went from 11, 13, 18 and 13 ms to 8-9, 11, 17 and 13. With all up it fell by 0 to 1 ms. On 3 x 4 cores it went from 24 to 26 ms with all up, and from 125 to 102 with one down | The limit is deleted |
 | Twice that limit's delay | p50 14 to 15 ms instead of 11 | Rejected |
 | `-XX:-ClassUnloadingWithConcurrentMark` | G1's remark pause, which comes about every two minutes, took 1.6 ms instead of 20 to 29. One such pause had made 11,686 commits slow, a young collection about 1,000 | Kept. Discarded code now stays until a full collection; the code cache held 53 of 240 MB |
-| No uncommon traps, `-XX:PerMethodTrapLimit=0` | With a node down, the p50 was 16.9, 24.6 and 25.9 ms against 12.3, 13.8 and 13.6. A save allocated 1.5 KB more | Rejected again |
+| No uncommon traps, `-XX:PerMethodTrapLimit=0` | With a node down, the p50 was 16.9, 24.6 and 25.9 ms against 12.3, 13.8 and 13.6. A save allocated 1.5 KB more, except against a run that the disk overloaded | Rejected again |
 | Four loops on six cores | p99 of 165 and 189 ms. The other threads need 2.1 cores | Three stay |
 | No frame delay | No difference in p50 | Unchanged |
 

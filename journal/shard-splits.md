@@ -93,7 +93,7 @@ The machine had a load of 50 to 130 on 32 cores during all real runs, so their t
 
 | Run | Result |
 |---|---|
-| Random seeds with splits | About 1,100 have run. The findings are below |
+| Random seeds with splits | About 2,000 have run, on changing code. The findings are below; their seeds have not all been repeated |
 | Simulation, 1 to 4 shards, 1,000 saves/s, no fault | No request failed. The slowest save took 20 and 29 ms, and the median 5 and 7 ms |
 | Three processes, 60 to 240 shards, 2,000 saves/s and the random profile | 59 s and 142 s. No save failed, and the history of 1.6 million calls was valid. The longest gap on a shard was 497 ms, at a commit p99 of 316 ms. One node cancelled 40 of 95 handovers |
 | The same at 1,000 saves/s, with 16 kills during the first doubling, and a backup | 405 s and 125 s. The history of 1.9 million calls was valid. 741 saves failed, nearly all refused as overloaded, and none after the kills had ended |
@@ -122,8 +122,8 @@ The gate is in two places. `AdminService.changeMembership` refuses the command u
 |---|---|
 | 20,000 seeds with splits | See [Results](#results). A seed costs about 2 s of CPU. Then give some of `SimulationTest`'s seeds splits, and remove the four events of splits from its exemptions |
 | No pause over 200 ms on real processes at 60% of capacity | Not measured on an idle machine. Run `tools/benchmark/split`, and read "Longest gap". `SplitSource.HANDOVER_TIMEOUT_MILLIS` bounds only the drain and the freeze, and grows after failures |
-| The parents' disk space returns | The rows are deleted, which the seeds check. But the blob collector tolerates 1.5 bytes of garbage per live byte, and a split makes only 0.5, so files probably stay until later garbage or their expiry. Not measured. `LoopStore.reclaimSpace` after a doubling would free them |
-| Commands that print or take a group | `status` shows shard numbers. `cluster recover`, `trust-disks`, `DataLossReports`, exports of discarded commits, the label `group` and log lines still call group s + 1 a shard |
+| The parents' disk space returns | The seeds check that the rows are deleted. The blob collector tolerates 1.5 bytes of garbage per live byte, and a split makes only 0.5, so a loop expires all of its blob files once its deletions and the doubling have ended. **That has not been measured,** and a restart in between leaves the files to their regular expiry |
+| Numbers in messages | `status` and the "shards" of `cluster recover` are shard numbers. Messages and labels that say "group" have s + 1 for a new shard s, which the docs must explain |
 | Continuous backup, a standby's source, a restore into a split cluster, the TypeScript client, a client of 0.7.0 | Not run across a split |
 | `status` during a split | Shows pending shards as serving, and no progress |
 | Docs | A section in membership.md, the rules in protocol.md, `--splits` in simulation.md, `split` in cli.md, the changelog, and each sentence that calls the shard count fixed |

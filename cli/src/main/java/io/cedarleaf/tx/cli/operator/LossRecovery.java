@@ -65,7 +65,10 @@ final class LossRecovery {
         plans.values(),
         keptGroups,
         /* waitingGroups= */ List.of(),
-        LossReport.create(shards, client.fetchUnresolvedTransactions(shards)));
+        LossReport.create(
+            ShardMap.of(client.getReplies().map()),
+            shards,
+            client.fetchUnresolvedTransactions(shards)));
   }
 
   /** Prints the plan to prompt, and executes it once the operator has confirmed it. */
@@ -93,7 +96,11 @@ final class LossRecovery {
     UnresolvedList unresolved =
         earlierList.toBuilder().mergeFrom(client.fetchUnresolvedTransactions(shards)).build();
     return RecoveryReport.create(
-        client, results.values(), keptGroups, waitingGroups, LossReport.create(shards, unresolved));
+        client,
+        results.values(),
+        keptGroups,
+        waitingGroups,
+        LossReport.create(ShardMap.of(client.getReplies().map()), shards, unresolved));
   }
 
   private Map<Integer, GroupRecovery> sendRequest() throws InterruptedException {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.api.LostValues;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.proto.UnresolvedTransaction;
@@ -45,12 +46,12 @@ record LossReport(List<Integer> shards, List<Transaction> transactions, boolean 
     }
   }
 
-  /** Returns null if shards is empty. */
-  static @Nullable LossReport create(List<Integer> shards, UnresolvedList list) {
-    return shards.isEmpty()
+  /** Returns null if groups is empty. */
+  static @Nullable LossReport create(ShardMap shardMap, List<Integer> groups, UnresolvedList list) {
+    return groups.isEmpty()
         ? null
         : new LossReport(
-            shards,
+            groups.stream().map(shardMap::getShardOfGroup).toList(),
             list.getTransactionsList().stream()
                 .distinct()
                 .map(Transaction::create)

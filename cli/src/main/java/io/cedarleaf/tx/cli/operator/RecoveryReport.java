@@ -37,7 +37,7 @@ record RecoveryReport(
     List<Integer> waitingGroups,
     List<String> failures,
     @Nullable LossReport loss) {
-  /** See GroupRecovery in admin.proto. */
+  /** See GroupRecovery in admin.proto. Except for the oracle, group is the number of a shard. */
   record GroupResult(
       int group,
       boolean oracle,
@@ -111,7 +111,7 @@ record RecoveryReport(
       List<Integer> waitingGroups,
       @Nullable LossReport loss) {
     NodeReplies replies = client.getReplies();
-    int metadataGroup = ShardMap.of(replies.map()).getMetadataGroup();
+    ShardMap shardMap = ShardMap.of(replies.map());
     List<Integer> ledGroups = replies.listGroups(ReplicaStatus::getServing);
     return new RecoveryReport(
         results.stream()
@@ -122,8 +122,8 @@ record RecoveryReport(
             .map(
                 result ->
                     new GroupResult(
-                        result.getGroup(),
-                        result.getGroup() == metadataGroup,
+                        shardMap.getShardOfGroup(result.getGroup()),
+                        result.getGroup() == shardMap.getMetadataGroup(),
                         result.getOutcome(),
                         result.getPossibleLoss(),
                         formatEarlierLossTime(result),

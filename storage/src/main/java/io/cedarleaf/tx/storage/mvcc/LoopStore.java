@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** The stores of all replicas of one event loop. Call all methods but close on that loop. */
@@ -96,6 +97,17 @@ public final class LoopStore implements AutoCloseable {
   /** Lists the blob files and RocksDB's files for the scrubber. */
   public void listFileChecks(Consumer<List<FileCheck>> callback) {
     store.listFileChecks(callback);
+  }
+
+  /** Returns true once when all groups that were deleting rows after a split have finished. */
+  public boolean pollMovedRowDeletion() {
+    List<MovedRowDeleter> deleters =
+        replicasByGroup.values().stream()
+            .map(VersionedStore::getMovedRowDeleter)
+            .filter(Objects::nonNull)
+            .toList();
+    return deleters.stream().noneMatch(MovedRowDeleter::isRunning)
+        && deleters.stream().filter(MovedRowDeleter::pollFinishedPass).count() > 0;
   }
 
   /** Once per period, has the following flushes rewrite all blob files, without their garbage. */

@@ -27,6 +27,8 @@ final class MovedRowDeleter {
   private final ByteString modulus;
   private final RowScan scan;
   private boolean isStopped;
+  private boolean isRunning;
+  private boolean hasUnreportedPass;
 
   MovedRowDeleter(
       GroupKeys keys, AsyncStore store, StorageEnvironment environment, SlotSet ownedSlots) {
@@ -46,9 +48,21 @@ final class MovedRowDeleter {
                 modulus.toByteArray()),
         isCleaned -> {
           if (!isCleaned) {
+            isRunning = true;
             runStep();
           }
         });
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Returns true once after a pass has ended. */
+  boolean pollFinishedPass() {
+    boolean hasFinished = hasUnreportedPass;
+    hasUnreportedPass = false;
+    return hasFinished;
   }
 
   void stop() {
@@ -87,6 +101,8 @@ final class MovedRowDeleter {
     }
     store.openWrites().addWrites(deletes);
     if (scan.isFinished()) {
+      isRunning = false;
+      hasUnreportedPass = true;
       store.openWrites().addPut(Table.METADATA, keys.createCleanedModulusKey(), modulus);
     } else {
       environment.schedule(STEP_DELAY_NANOS, this::runStep);

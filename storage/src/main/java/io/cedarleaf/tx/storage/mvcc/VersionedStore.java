@@ -663,6 +663,10 @@ final class VersionedStore implements ReplicaStore {
     }
   }
 
+  @Nullable MovedRowDeleter getMovedRowDeleter() {
+    return movedRowDeleter;
+  }
+
   void stopMovedRowDeleter() {
     if (movedRowDeleter != null) {
       movedRowDeleter.stop();

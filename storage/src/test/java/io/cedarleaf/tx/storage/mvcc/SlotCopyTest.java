@@ -126,6 +126,8 @@ class SlotCopyTest {
         .extracting(ExportedRow::key)
         .containsExactly(KEPT_KEY);
     assertThat(computeDigest()).isEqualTo(expected);
+    assertThat(loop.pollMovedRowDeletion()).isTrue();
+    assertThat(loop.pollMovedRowDeletion()).isFalse();
   }
 
   @Test

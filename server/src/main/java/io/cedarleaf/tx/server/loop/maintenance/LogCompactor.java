@@ -117,9 +117,12 @@ public final class LogCompactor implements LoopComponent {
       replica.writeCheckpoint();
       replica.getRetention().beginFlush(replica.getCheckpointIndex());
     }
+    // A split leaves too little garbage for the collector to select the parents' files by itself.
+    boolean followsSplit = !context.getMap().hasSplit() && disk.getStore().pollMovedRowDeletion();
     disk.getStore()
         .expireBlobFiles(
-            MICROSECONDS.toSeconds(context.getEpochMicros()), options.erasure().maxFileAge());
+            MICROSECONDS.toSeconds(context.getEpochMicros()),
+            followsSplit ? Duration.ZERO : options.erasure().maxFileAge());
     disk.getStore()
         .flush(
             () -> {

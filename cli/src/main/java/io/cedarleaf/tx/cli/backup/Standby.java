@@ -98,6 +98,15 @@ final class Standby {
     var proposal =
         RestoreRequest.newBuilder().setPromoteTimestamp(Math.max(end, findHighestTimestamp()));
     long timestamp = restorer.sendToShard(0, proposal).getPromotionTimestamp();
+    // mutation standby-earlier-promotion: replace `timestamp > maxTimestamp` with `false`
+    if (maxTimestamp != null && timestamp > maxTimestamp) {
+      throw new CommandException(
+          "--at is %s, but another promotion has already chosen %s (timestamp %d); run the command without --at, or use 'cedartx restore' on a new cluster"
+              .formatted(
+                  ArchiveContent.formatTime(maxTimestamp),
+                  ArchiveContent.formatTime(timestamp),
+                  timestamp));
+    }
     states = restorer.sendToAllShards(proposal.setPromoteTimestamp(timestamp));
     applyUpTo(timestamp);
     if (!restorer.finishRestore(RestoreFinish.newBuilder()).stream()

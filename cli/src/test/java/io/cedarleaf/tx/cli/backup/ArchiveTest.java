@@ -20,6 +20,7 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
@@ -247,6 +248,35 @@ class ArchiveTest {
       }
 
       assertThat(runOn(cluster, "get", "p", "counter").output()).contains("\"value\":\"3\"");
+    } finally {
+      cluster.kill();
+    }
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-earlier-promotion",
+      rule = "A promotion serves no commit above --at, whatever an interrupted one has chosen.")
+  void promotionRefusesATimeBelowThatOfAnInterruptedOne() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 105);
+    LocalCluster cluster = BackupFixture.createCluster(directory.resolve("standby"), 1, 1);
+    try {
+      cluster.start(LocalCluster.START_TIMEOUT);
+      try (var connection =
+          new ClusterConnection(cluster.createClientOptions(), LocalCluster.START_TIMEOUT, 1)) {
+        var errors = new PrintWriter(Writer.nullWriter());
+        var standby = new Standby(connection, archive, errors);
+        standby.loadShards(directory);
+        writeChanges(105, 140, createAdd(110), createAdd(130));
+        new Restorer(connection, connection.describeShards().getFirst().getBackupId(), errors)
+            .sendToShard(0, RestoreRequest.newBuilder().setPromoteTimestamp(140));
+
+        assertThatThrownBy(() -> standby.promoteCluster(120L))
+            .hasMessageContaining("another promotion has already chosen");
+        assertThat(connection.describeShards()).allMatch(MaintenanceState::getRestoring);
+        assertThat(standby.promoteCluster(null)).isEqualTo(140);
+      }
     } finally {
       cluster.kill();
     }

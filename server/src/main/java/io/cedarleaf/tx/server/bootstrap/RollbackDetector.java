@@ -198,11 +198,12 @@ public final class RollbackDetector implements Closeable {
     long value = Math.max(getOwnValue(witness), readEarlierWitness());
     long witnessValue = value;
     for (Path file : counterFiles.reversed()) {
+      // A loop's directory with another directoryId is from a predecessor of the data directory.
+      // mutation rollback-foreign-loop: replace `isOwn(stored)` with `true`
       // mutation rollback-missing-loop-counter: delete `predatesCounter(file) ? 0 :`
       long storedValue =
           readCounter(file)
-              .filter(this::isOwn)
-              .map(Counter::value)
+              .map(stored -> isOwn(stored) ? stored.value() : 0)
               .orElse(predatesCounter(file) ? 0 : value);
       if (storedValue < value) {
         outdatedFiles.add(file);

@@ -129,6 +129,19 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-foreign-loop",
+      rule = "A loop's directory from a data directory with another ID is an old copy.")
+  void recognizesALoopDirectoryOfAPredecessorOnAnotherMachine() throws Exception {
+    // The predecessor has the higher count.
+    runNode(original, METADATA);
+    Path replacement = createEmptyDirectory("other-volume/data");
+    assertThat(startsAsOldCopy(replacement)).isFalse();
+    copyDirectory(original.resolve("loop-0"), "other-volume/data/loop-0");
+    assertThat(startsAsOldCopy(replacement)).isTrue();
+  }
+
+  @Test
   void verifiesADirectoryThatMatchesItsWitness() throws Exception {
     assertThat(startsUnverified(original)).isFalse();
   }

@@ -112,7 +112,7 @@ public final class AutomaticTrust implements LoopComponent {
       groups.forEach(_ -> context.countEvent(LoopEvent.DISK_TRUSTED_AUTOMATICALLY));
       logger.warn(
           "Groups {} serve without some of their nodes, because --trust-disk-after has passed. Until"
-              + " those are back or decommissioned, start no node from a copy of its machine",
+              + " those are back or decommissioned, start no node from a copy of its disk",
           groups);
     }
   }

@@ -35,7 +35,7 @@ On real processes at 1,000 saves/s, on a busy machine, all nodes got SIGKILL and
 on three nodes, and after 12.9, 16.2 and 13.6 s on six, counted from the processes' start with a delay of 5 s. Both histories were valid. SIGKILL keeps unsynced writes, so only the simulation (`AutomaticTrustTest`, 3 to 9 nodes) covers their loss.
 `MissingMachineTest` repeats the cut on real processes beside an old copy: the shards wait, and have every commit once the missing node is back.
 
-The save path is unchanged. A loop with the option scans its replicas ten times a second.
+[Witnesses](witnesses.md) compares this design with the other one. The save path is unchanged. A loop with the option scans its replicas ten times a second.
 
 ## An independent review
 

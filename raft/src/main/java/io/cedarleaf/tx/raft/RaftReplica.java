@@ -14,6 +14,7 @@ import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.raft.proto.StartNotice;
+import io.cedarleaf.tx.raft.proto.WitnessReply;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.function.Consumer;
@@ -91,6 +92,10 @@ public final class RaftReplica {
       voter.markSuperseded();
     }
     if (isSuperseded()) {
+      return;
+    }
+    if (message.getControl().hasWitnessReply()) {
+      handleWitnessReply(message);
       return;
     }
     // mutation raft-superseded-process: replace condition with `voter.isSuperseded()`
@@ -371,6 +376,11 @@ public final class RaftReplica {
     observeTerm(term);
   }
 
+  /** While this replica leads, it makes nodeIds the group's witnesses. */
+  public void setTargetWitnesses(List<Integer> nodeIds) {
+    state.targetWitnessIds = List.copyOf(nodeIds);
+  }
+
   /** Reports the group's entry in the cluster map, which includes a committed entry. */
   public void reportPlacement(GroupPlacement placement) {
     recovery.setPlacement(placement);
@@ -644,8 +654,25 @@ public final class RaftReplica {
           RECOVERY_QUERY,
           RECOVERY_REPORT,
           RECOVERY_PLAN,
+          WITNESS_REQUEST,
+          WITNESS_REPLY,
           BODY_NOT_SET -> {}
     }
+  }
+
+  private void handleWitnessReply(RaftMessage message) {
+    WitnessReply reply = message.getControl().getWitnessReply();
+    if (reply.getRequest().hasQuery()) {
+      recovery.addWitnessReply(message.getSourceId(), reply);
+      return;
+    }
+    observeTerm(reply.getState().getTerm());
+    if (leader == null) {
+      elector.handleWitnessState(message.getSourceId(), reply.getState());
+    } else if (message.getTerm() == getTerm()) {
+      leader.handleWitnessReply(message.getSourceId(), reply);
+    }
+    advanceRole();
   }
 
   private void handleAppendResponse(RaftMessage message) {

@@ -211,7 +211,11 @@ final class ModelCheckTest {
   }
 
   private static ModelWorld replaySteps(Scope scope, List<Step> steps) {
-    var world = new ModelWorld(scope.nodeCount(), scope.voterCount());
+    var world =
+        new ModelWorld(
+            scope.nodeCount(),
+            scope.voterCount(),
+            Integer.getInteger("raft.model.witnessCount", 0));
     try {
       steps.forEach(world::runStep);
     } catch (RuntimeException e) {

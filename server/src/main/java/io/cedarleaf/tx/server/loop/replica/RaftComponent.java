@@ -10,11 +10,14 @@ import java.util.Map;
 
 /** Passes ticks and received records to the Raft replicas of a loop. */
 public record RaftComponent(
-    TickTimer timer, Map<Integer, ReplicaDriver> replicasByGroup, TransactionService transactions)
+    TickTimer timer,
+    Map<Integer, ReplicaDriver> replicasByGroup,
+    TransactionService transactions,
+    WitnessStore witnesses)
     implements LoopComponent {
   @Override
   public void registerHandlers(RecordHandlers handlers) {
-    handlers.addHandler(RecordKind.RAFT, new RaftRecordHandler(replicasByGroup));
+    handlers.addHandler(RecordKind.RAFT, new RaftRecordHandler(replicasByGroup, witnesses));
     handlers.addListener(RecordKind.REPLICA_REPORT, ReplicaReport.parser(), this::receiveReport);
   }
 

@@ -94,7 +94,21 @@ final class RecoveryPlanner {
 
   /** Returns whether witnesses show that no old copy of one disk hides a commit from the source. */
   boolean isWitnessed() {
-    return isWitnessed;
+    return isWitnessed || hasSpareVoter();
+  }
+
+  /** Four of five voters share two with every majority, and so need no witness. */
+  private boolean hasSpareVoter() {
+    return command.equals(RecoveryCommand.RESUMPTION)
+        && WitnessSets.hasWitnesses(baseMembership)
+        && baseMembership.getVoterIdsCount() == 5
+        && findNodeIds(
+                    report ->
+                        isVoter(baseMembership, report)
+                            && !report.getLost()
+                            && !hasNewerLog(report))
+                .size()
+            >= 4;
   }
 
   /** Returns whether the source cannot campaign, because a later generation has begun. */
@@ -288,7 +302,7 @@ final class RecoveryPlanner {
     return !report.getLost()
         && !hasNewerLog(report)
         && (report.getDiskTrusted()
-            || isWitnessed
+            || isWitnessed()
             || isStillAdmitted(report)
             || command.trustsDisk(report.getNodeId())
             || (isSourceSuspended() && haveAllAnswered()));

@@ -22,9 +22,12 @@ public final class WitnessPlacement {
     }
     List<Integer> replicaIds = Sharding.getReplicaNodes(map, group);
     Map<String, List<Integer>> idsByZone = new TreeMap<>();
+    boolean hasZones = map.getNodesList().stream().map(NodeDescriptor::getZone).distinct().count() > 1;
+    int count = 0;
     for (NodeDescriptor node : map.getNodesList()) {
       if (node.getState() == MemberState.ACTIVE && !replicaIds.contains(node.getNodeId())) {
-        idsByZone.computeIfAbsent(node.getZone(), _ -> new ArrayList<>()).add(node.getNodeId());
+        String zone = hasZones ? node.getZone() : String.valueOf(count++ % ZONE_COUNT);
+        idsByZone.computeIfAbsent(zone, _ -> new ArrayList<>()).add(node.getNodeId());
       }
     }
     return idsByZone.values().stream()

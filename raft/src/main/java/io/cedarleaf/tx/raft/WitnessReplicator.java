@@ -137,11 +137,18 @@ final class WitnessReplicator {
         < MIN_MEMBER_COUNT) {
       return 0;
     }
-    long value = ownValue;
+    long lowest = ownValue;
+    long secondLowest = Long.MAX_VALUE;
     for (Replicator replicator : peers.getReplicators()) {
-      value = Math.min(value, peerValue.applyAsLong(replicator));
+      long value = peerValue.applyAsLong(replicator);
+      secondLowest = Math.min(secondLowest, Math.max(lowest, value));
+      lowest = Math.min(lowest, value);
     }
-    return value;
+    // A recovery from four or more voters uses three, so one member may lack the entry.
+    Membership committed = state.log.getMembershipAt(state.log.getCommitIndex());
+    return Math.min(membership.getVoterIdsCount(), committed.getVoterIdsCount()) >= 4
+        ? secondLowest
+        : lowest;
   }
 
   private long getWitnessValue(ToLongFunction<Progress> getter) {

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRefusal;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
-import io.cedarleaf.tx.raft.proto.WitnessState;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -174,12 +173,6 @@ final class Elector {
   void handleGrant(RaftMessage message) {
     if (election != null) {
       election.handleGrant(message);
-    }
-  }
-
-  void handleWitnessState(int nodeId, WitnessState witness) {
-    if (election != null) {
-      election.handleWitnessState(nodeId, witness);
     }
   }
 

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.raft;
 import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
-import io.cedarleaf.tx.raft.proto.WitnessReply;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -18,7 +17,6 @@ final class Leader {
   private final RaftLog log;
   private final ReplicatorSet peers;
   private final MembershipPlanner planner;
-  private final WitnessReplicator witnesses;
   private final long firstIndex;
   private final LongSupplier quorumMatchIndex;
   private final LongSupplier quorumRound;
@@ -37,7 +35,6 @@ final class Leader {
     this.state = state;
     log = state.log;
     peers = new ReplicatorSet(state);
-    witnesses = new WitnessReplicator(state, peers);
     planner =
         new MembershipPlanner(state, peers, () -> appendEntry(EntryKind.EMPTY, new UnsafeBuffer()));
     // mutation raft-leader-fsync: replace `getDurableIndex` with `getLastIndex`
@@ -133,11 +130,6 @@ final class Leader {
     updateQuorumState();
   }
 
-  void handleWitnessReply(int nodeId, WitnessReply reply) {
-    witnesses.handleReply(nodeId, reply);
-    updateQuorumState();
-  }
-
   /** Advances the commit index and the confirmed round to what a quorum has acknowledged. */
   void updateQuorumState() {
     // mutation raft-majority-wait: replace `quorumMatchIndex.getAsLong()` with
@@ -145,15 +137,12 @@ final class Leader {
     long quorumIndex = quorumMatchIndex.getAsLong();
     // mutation raft-own-term-commit: replace `firstIndex` with `0`
     if (quorumIndex >= firstIndex) {
-      long commitIndex = witnesses.limitIndex(quorumIndex);
-      if (commitIndex >= firstIndex) {
-        log.advanceCommitIndex(commitIndex);
-      }
+      log.advanceCommitIndex(quorumIndex);
     }
     if (confirmedRound < requestedRound) {
       // mutation raft-recovering-confirmation: replace `quorumRound.getAsLong()` with
       // `peers.getReplicators().stream().mapToLong(Replicator::getAcknowledgedRound).max().orElse(requestedRound)`
-      confirmedRound = Math.max(confirmedRound, witnesses.limitRound(quorumRound.getAsLong()));
+      confirmedRound = Math.max(confirmedRound, quorumRound.getAsLong());
     }
   }
 
@@ -194,7 +183,6 @@ final class Leader {
 
   /** Returns false if this leader must step down. */
   boolean tick(boolean heartbeatDue) {
-    witnesses.tick(heartbeatDue);
     if (heartbeatDue || membershipChanging) {
       advanceMembership();
     }
@@ -240,7 +228,6 @@ final class Leader {
       advanceMembership();
     }
     startedRound = requestedRound;
-    witnesses.flush(confirmedRound);
     List<Integer> voterIds = state.getVoterIds();
     for (Replicator replicator : peers.getReplicators()) {
       replicator.flush(effects, startedRound, voterIds.contains(replicator.getTargetId()));

@@ -122,9 +122,6 @@ final class MembershipPlanner {
               current.getDemotedIdsList(),
               id -> planRequestedChange(Memberships.restoreVoter(current, id)));
     }
-    if (next == null) {
-      next = planWitnessChange(current);
-    }
     // The commit of a membership entry renews the check for the next call.
     if (next == null && log.getCommitIndex() >= quorumCheckIndex) {
       quorumCheckIndex = 0;
@@ -145,21 +142,6 @@ final class MembershipPlanner {
       }
     }
     return false;
-  }
-
-  private @Nullable Membership planWitnessChange(Membership current) {
-    if (current.getChangesWitnesses()) {
-      return current.toBuilder().clearOldWitnessIds().clearChangesWitnesses().build();
-    }
-    if (current.getWitnessIdsList().equals(state.targetWitnessIds)) {
-      return null;
-    }
-    return current.toBuilder()
-        .setChangesWitnesses(true)
-        .addAllOldWitnessIds(current.getWitnessIdsList())
-        .clearWitnessIds()
-        .addAllWitnessIds(state.targetWitnessIds)
-        .build();
   }
 
   /** Skips a change that the responsive voters could not commit, because it would stall them. */
@@ -218,9 +200,7 @@ final class MembershipPlanner {
   }
 
   private Membership keepNonces(Membership target) {
-    Membership current = log.getMembership();
-    return WitnessSets.copySets(
-        current, Memberships.assignNonces(target, id -> Memberships.getNonce(current, id)));
+    return Memberships.assignNonces(target, id -> Memberships.getNonce(log.getMembership(), id));
   }
 
   /** Returns whether the process of nodeId durably holds the log through the newest membership. */

@@ -14,7 +14,6 @@ import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.raft.proto.StartNotice;
-import io.cedarleaf.tx.raft.proto.WitnessReply;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.function.Consumer;
@@ -92,10 +91,6 @@ public final class RaftReplica {
       voter.markSuperseded();
     }
     if (isSuperseded()) {
-      return;
-    }
-    if (message.getControl().hasWitnessReply()) {
-      handleWitnessReply(message);
       return;
     }
     // mutation raft-superseded-process: replace condition with `voter.isSuperseded()`
@@ -376,11 +371,6 @@ public final class RaftReplica {
     observeTerm(term);
   }
 
-  /** While this replica leads, it makes nodeIds the group's witnesses. */
-  public void setTargetWitnesses(List<Integer> nodeIds) {
-    state.targetWitnessIds = List.copyOf(nodeIds);
-  }
-
   /** Reports the group's entry in the cluster map, which includes a committed entry. */
   public void reportPlacement(GroupPlacement placement) {
     recovery.setPlacement(placement);
@@ -654,25 +644,8 @@ public final class RaftReplica {
           RECOVERY_QUERY,
           RECOVERY_REPORT,
           RECOVERY_PLAN,
-          WITNESS_REQUEST,
-          WITNESS_REPLY,
           BODY_NOT_SET -> {}
     }
-  }
-
-  private void handleWitnessReply(RaftMessage message) {
-    WitnessReply reply = message.getControl().getWitnessReply();
-    if (reply.getRequest().hasQuery()) {
-      recovery.addWitnessReply(message.getSourceId(), reply);
-      return;
-    }
-    observeTerm(reply.getState().getTerm());
-    if (leader == null) {
-      elector.handleWitnessState(message.getSourceId(), reply.getState());
-    } else if (message.getTerm() == getTerm()) {
-      leader.handleWitnessReply(message.getSourceId(), reply);
-    }
-    advanceRole();
   }
 
   private void handleAppendResponse(RaftMessage message) {

@@ -7,8 +7,6 @@ import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.RecoveryPlan;
 import io.cedarleaf.tx.raft.proto.RecoveryQuery;
 import io.cedarleaf.tx.raft.proto.RecoveryReport;
-import io.cedarleaf.tx.raft.proto.WitnessReply;
-import io.cedarleaf.tx.raft.proto.WitnessRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +28,6 @@ final class RecoveryAgent {
   private final Elector elector;
   private final List<RecoveryCoordinator> coordinators = new ArrayList<>();
   private final Map<Integer, RecoveryReport> reportsById = new TreeMap<>();
-  private final Map<Integer, WitnessReply> witnessRepliesById = new TreeMap<>();
   private GroupPlacement placement = GroupPlacement.getDefaultInstance();
   // From this tick on, the replica has been suspended without a leader or a coordinator.
   private long idleTick;
@@ -55,8 +52,7 @@ final class RecoveryAgent {
 
   /** Call it once per heartbeat interval. */
   void advanceRecoveries() {
-    boolean mayRecover = state.isSuspended() || WitnessSets.hasWitnesses(log.getMembership());
-    if (!mayRecover || elector.expectsLeader() || !coordinators.isEmpty()) {
+    if (!state.isSuspended() || elector.expectsLeader() || !coordinators.isEmpty()) {
       idleTick = state.nowTick;
     } else if (state.nowTick - idleTick
         >= (long) RESUMPTION_TIMEOUT_COUNT * state.options.maxElectionTicks()) {
@@ -64,8 +60,7 @@ final class RecoveryAgent {
     }
     if (!coordinators.isEmpty()) {
       queryReplicas();
-      coordinators.removeIf(
-          coordinator -> coordinator.tryFinish(reportsById.values(), witnessRepliesById));
+      coordinators.removeIf(coordinator -> coordinator.tryFinish(reportsById.values()));
     }
   }
 
@@ -84,12 +79,6 @@ final class RecoveryAgent {
       return false;
     }
     return true;
-  }
-
-  void addWitnessReply(int nodeId, WitnessReply reply) {
-    if (reply.getRequest().getQuery().getCoordinatorNonce() == state.nonce) {
-      witnessRepliesById.put(nodeId, reply);
-    }
   }
 
   private void addCoordinator(RecoveryCommand command, Consumer<GroupRecovery> callback) {
@@ -118,16 +107,6 @@ final class RecoveryAgent {
       nodeIds.addAll(report.getPlacement().getVoterIdsList());
       nodeIds.addAll(report.getPlacement().getAddedIdsList());
     }
-    reportsById.values().stream()
-        .flatMap(report -> WitnessSets.listIds(report.getMembership()).stream())
-        .distinct()
-        .filter(id -> id != state.nodeId)
-        .forEach(
-            id ->
-                state.queueMessage(
-                    id,
-                    ControlMessage.newBuilder()
-                        .setWitnessRequest(WitnessRequest.newBuilder().setQuery(query))));
     nodeIds.remove(state.nodeId);
     nodeIds.forEach(
         id -> state.queueMessage(id, ControlMessage.newBuilder().setRecoveryQuery(query)));

@@ -1,15 +1,11 @@
 package io.cedarleaf.tx.raft;
 
-import com.google.common.collect.Maps;
 import io.cedarleaf.tx.api.proto.GroupRecovery;
 import io.cedarleaf.tx.api.proto.GroupRecovery.Outcome;
 import io.cedarleaf.tx.raft.proto.RecoveryPlan;
 import io.cedarleaf.tx.raft.proto.RecoveryReport;
-import io.cedarleaf.tx.raft.proto.WitnessReply;
-import io.cedarleaf.tx.raft.proto.WitnessState;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -43,19 +39,13 @@ final class RecoveryCoordinator {
   }
 
   /** Acts on the last report of each node. Returns whether it has run the callback. */
-  boolean tryFinish(
-      Collection<RecoveryReport> lastReports, Map<Integer, WitnessReply> witnessReplies) {
+  boolean tryFinish(Collection<RecoveryReport> lastReports) {
     long minTick = Math.max(startTick, state.nowTick - getTicks(COLLECTION_TIMEOUT_COUNT));
     Outcome outcome =
         advanceRecovery(
             lastReports.stream()
                 .filter(report -> report.getQuery().getSendTick() >= minTick)
-                .toList(),
-            Maps.transformValues(
-                Maps.filterValues(
-                    witnessReplies,
-                    reply -> reply.getRequest().getQuery().getSendTick() >= minTick),
-                WitnessReply::getState));
+                .toList());
     if (outcome == Outcome.PENDING && !hasElapsed(COMMAND_TIMEOUT_COUNT)) {
       return false;
     }
@@ -63,8 +53,7 @@ final class RecoveryCoordinator {
     return true;
   }
 
-  private Outcome advanceRecovery(
-      List<RecoveryReport> reports, Map<Integer, WitnessState> witnessesById) {
+  private Outcome advanceRecovery(List<RecoveryReport> reports) {
     long highestTerm = reports.stream().mapToLong(RecoveryReport::getTerm).max().orElseThrow();
     for (RecoveryReport report : reports) {
       if (report.getServing() && report.getTerm() == highestTerm) {
@@ -80,13 +69,11 @@ final class RecoveryCoordinator {
         || reports.stream().anyMatch(RecoveryReport::getExpectsLeader)) {
       return Outcome.PENDING;
     }
-    var planner = new RecoveryPlanner(command, reports, witnessesById);
+    var planner = new RecoveryPlanner(command, reports);
     summary = planner.summarizePlan();
     if (summary.getOutcome() != Outcome.PLANNED
         || command.request().getDryRun()
-        || (command.equals(RecoveryCommand.RESUMPTION)
-            && !planner.isSourceSuspended()
-            && !planner.isWitnessed())) {
+        || (command.equals(RecoveryCommand.RESUMPTION) && !planner.isSourceSuspended())) {
       return summary.getOutcome();
     }
     hasSentPlan = true;

@@ -13,7 +13,6 @@ import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RecoveryPlan;
 import io.cedarleaf.tx.raft.proto.RecoveryReport;
 import io.cedarleaf.tx.raft.proto.RecoveryReport.Placement;
-import io.cedarleaf.tx.raft.proto.WitnessState;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,23 +36,14 @@ final class RecoveryPlanner {
   private final Placement placement;
   private final RecoveryReport source;
   private final Membership baseMembership;
-  private final boolean isWitnessed;
   private final Set<Integer> expectedIds = new TreeSet<>();
 
   /** reports has at least one element, and at most one for each node. */
-  RecoveryPlanner(
-      RecoveryCommand command,
-      List<RecoveryReport> reports,
-      Map<Integer, WitnessState> witnessesById) {
+  RecoveryPlanner(RecoveryCommand command, List<RecoveryReport> reports) {
     this.command = command;
     request = command.request();
     reports.forEach(report -> reportsById.put(report.getNodeId(), report));
-    highestTerm =
-        Stream.concat(
-                reports.stream().map(RecoveryReport::getTerm),
-                witnessesById.values().stream().map(WitnessState::getTerm))
-            .max(Long::compare)
-            .orElseThrow();
+    highestTerm = reports.stream().mapToLong(RecoveryReport::getTerm).max().orElseThrow();
     placement =
         reports.stream()
             .map(RecoveryReport::getPlacement)
@@ -80,35 +70,6 @@ final class RecoveryPlanner {
       baseMembership = source.getMembership();
       expectedIds.addAll(Memberships.getMemberIds(source.getElectionMembership()));
     }
-    isWitnessed =
-        command.equals(RecoveryCommand.RESUMPTION)
-            && WitnessSets.canRecover(
-                baseMembership,
-                id -> {
-                  WitnessState witness = witnessesById.get(id);
-                  return witness != null
-                      && witness.hasPosition()
-                      && Witness.isWithin(witness, source.getLogEnd());
-                });
-  }
-
-  /** Returns whether witnesses show that no old copy of one disk hides a commit from the source. */
-  boolean isWitnessed() {
-    return isWitnessed || hasSpareVoter();
-  }
-
-  /** Four of five voters share two with every majority, and so need no witness. */
-  private boolean hasSpareVoter() {
-    return command.equals(RecoveryCommand.RESUMPTION)
-        && WitnessSets.hasWitnesses(baseMembership)
-        && baseMembership.getVoterIdsCount() == 5
-        && findNodeIds(
-                    report ->
-                        isVoter(baseMembership, report)
-                            && !report.getLost()
-                            && !hasNewerLog(report))
-                .size()
-            >= 4;
   }
 
   /** Returns whether the source cannot campaign, because a later generation has begun. */
@@ -161,14 +122,7 @@ final class RecoveryPlanner {
         mayLoseCommits(namedIds)
             ? Generations.chooseLossTerm(highestTerm, command.epochSeconds(), sourceRank)
             : Generations.chooseLosslessTerm(highestTerm);
-    // An operator's recovery must not wait for witnesses. The leader adds them again.
-    Membership.Builder membership =
-        WitnessSets.copySets(
-            command.equals(RecoveryCommand.RESUMPTION)
-                ? baseMembership
-                : Membership.getDefaultInstance(),
-            createMembership(namedIds))
-            .toBuilder();
+    Membership.Builder membership = createMembership(namedIds).toBuilder();
     DataLoss previousLoss = source.getMembership().getLastLoss();
     if (mayLoseCommits(namedIds)) {
       membership.setLastLoss(
@@ -187,7 +141,6 @@ final class RecoveryPlanner {
         .setTerm(term)
         .setLogEnd(source.getLogEnd())
         .setMembership(membership)
-        .setNeedsWitnesses(isWitnessed)
         .addAllUncountedIds(findNodeIds(this::hasNewerLog))
         .putAllReporterNonces(Maps.transformValues(reportsById, RecoveryReport::getNonce))
         .build();
@@ -302,7 +255,6 @@ final class RecoveryPlanner {
     return !report.getLost()
         && !hasNewerLog(report)
         && (report.getDiskTrusted()
-            || isWitnessed()
             || isStillAdmitted(report)
             || command.trustsDisk(report.getNodeId())
             || (isSourceSuspended() && haveAllAnswered()));

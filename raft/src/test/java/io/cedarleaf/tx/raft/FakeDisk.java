@@ -5,7 +5,6 @@ import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
-import io.cedarleaf.tx.raft.proto.WitnessState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +14,6 @@ final class FakeDisk {
   record Checkpoint(SnapshotMetadata metadata, long stateHash) {}
 
   Checkpoint checkpoint;
-  WitnessState witness = WitnessState.getDefaultInstance();
   boolean markedLost;
   boolean markedDamaged;
   boolean hasOnlyDamagedValues;
@@ -46,7 +44,6 @@ final class FakeDisk {
   FakeDisk createCopy() {
     FakeDisk copy = createEmpty();
     copy.checkpoint = checkpoint;
-    copy.witness = witness;
     copy.markedLost = markedLost;
     copy.markedDamaged = markedDamaged;
     copy.hasOnlyDamagedValues = hasOnlyDamagedValues;

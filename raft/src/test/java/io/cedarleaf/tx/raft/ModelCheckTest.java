@@ -211,11 +211,7 @@ final class ModelCheckTest {
   }
 
   private static ModelWorld replaySteps(Scope scope, List<Step> steps) {
-    var world =
-        new ModelWorld(
-            scope.nodeCount(),
-            scope.voterCount(),
-            Integer.getInteger("raft.model.witnessCount", 0));
+    var world = new ModelWorld(scope.nodeCount(), scope.voterCount());
     try {
       steps.forEach(world::runStep);
     } catch (RuntimeException e) {

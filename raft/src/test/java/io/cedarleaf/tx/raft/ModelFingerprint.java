@@ -32,10 +32,6 @@ final class ModelFingerprint {
   static String describeWorld(ModelWorld world, int nodeCount) {
     var fingerprint = new ModelFingerprint(world);
     return Collections2.permutations(IntStream.range(0, nodeCount).boxed().toList()).stream()
-        .filter(
-            ids ->
-                ids.subList(nodeCount - world.cluster.witnessIds.size(), nodeCount)
-                    .containsAll(world.cluster.witnessIds))
         .map(fingerprint::describeInOrder)
         .min(Comparator.naturalOrder())
         .orElseThrow();
@@ -46,8 +42,7 @@ final class ModelFingerprint {
     boolean firstSide = world.cluster.partitionedNodes.contains(nodes.get(nodeIds.getFirst()));
     for (int nodeId : nodeIds) {
       text.append("\n").append(world.wipedIds.contains(nodeId)).append(world.outdatedId == nodeId);
-      text.append(world.uninformedIds.contains(nodeId))
-          .append(world.cluster.witnessIds.contains(nodeId));
+      text.append(world.uninformedIds.contains(nodeId));
       for (TestNode node : world.cluster.findNodes(nodeId)) {
         text.append(world.cluster.partitionedNodes.contains(node) == firstSide);
         if (node.isRunning()) {
@@ -79,13 +74,6 @@ final class ModelFingerprint {
                 < Generations.getLossOrdinal(disk.getTerm()))
         .append(isSuspended && Generations.isSame(recoveryTerm, disk.getTerm()))
         .append(membership.getRequiresAllVoters());
-    if (disk.witness.hasPosition()) {
-      text.append('w')
-          .append(positions.headSet(disk.witness.getPosition(), true).size())
-          .append(positions.contains(disk.witness.getPosition()))
-          .append(
-              generations.headSet(Generations.getGeneration(disk.witness.getTerm()), true).size());
-    }
     nodeIds.forEach(nodeId -> text.append(describeRole(membership, nodeId)));
   }
 

@@ -57,9 +57,7 @@ final class ModelWorld {
     /** The same on both sides of the partition at once. */
     ACCEPT_LOSS_ON_BOTH_SIDES,
     /** Delivers the messages of all earlier recoveries to it again. */
-    REPEAT_RECOVERY_MESSAGES,
-    /** Stops it, and restarts every other running process. */
-    POWER_CUT
+    REPEAT_RECOVERY_MESSAGES
   }
 
   /** A fault just before the delivery of the message with this number among a recovery's. */
@@ -90,9 +88,6 @@ final class ModelWorld {
       new RaftOptions(1, 3, 5, 25, 1_000_000, 1024, 16, 1024, 512, 1 << 20);
   private static final int SETTLE_TICKS = 12;
 
-  /** Includes the wait for an automatic recovery, and a refresh of the witnesses. */
-  private static final int WITNESS_SETTLE_TICKS = 50;
-
   final TestCluster cluster;
 
   /** The nodes with an empty disk that have not recovered. Their number has no limit. */
@@ -122,15 +117,12 @@ final class ModelWorld {
   private TestNode crashingNode;
   private long recoveryIndex;
 
-  /** The last witnessCount nodes are witnesses. */
-  ModelWorld(int nodeCount, int voterCount, int witnessCount) {
+  ModelWorld(int nodeCount, int voterCount) {
     cluster = new TestCluster(nodeCount, voterCount, OPTIONS, 1);
     cluster.partitionedNodes = new HashSet<>();
     cluster.refusesConnections = true;
-    cluster.setWitnesses(
-        java.util.stream.IntStream.range(nodeCount - witnessCount, nodeCount).boxed().toList());
     cluster.commitValue();
-    cluster.runTicks(witnessCount == 0 ? 2 : 12);
+    cluster.runTicks(2);
   }
 
   /** Returns how many membership entries the last step has caused. */
@@ -186,8 +178,7 @@ final class ModelWorld {
       case DAMAGE_VALUE, COMPACT -> node.isRunning() && !node.disk.markedDamaged;
       case REPEAT_RECOVERY_MESSAGES -> node.isRunning() && !recoveryMessages.isEmpty();
       case WAIT_FOR_DEMOTION -> node.isLeader();
-      case MOVE -> cluster.getLeader() != null && !cluster.witnessIds.contains(node.id);
-      case POWER_CUT -> true;
+      case MOVE -> cluster.getLeader() != null;
     };
   }
 
@@ -208,7 +199,7 @@ final class ModelWorld {
     while (cluster.nodes.stream().anyMatch(node -> node.coordinatesRecovery)) {
       runTick();
     }
-    for (int i = 0; i < (cluster.witnessIds.isEmpty() ? SETTLE_TICKS : WITNESS_SETTLE_TICKS); i++) {
+    for (int i = 0; i < SETTLE_TICKS; i++) {
       runTick();
     }
     if (step.equals(new Step(Fault.ACCEPT_LOSS_OF_MISSING_NODES, step.processIndex(), 0))) {
@@ -252,12 +243,6 @@ final class ModelWorld {
   private void injectFault(Fault fault, TestNode node) {
     switch (fault) {
       case STOP -> stopProcess(node);
-      case POWER_CUT -> {
-        stopProcess(node);
-        cluster.nodes.stream()
-            .filter(TestNode::isRunning)
-            .forEach(each -> each.restartWith(each.disk));
-      }
       case START -> node.start();
       case RESTART -> node.restartWith(node.disk);
       case DELETE_MARK -> {
@@ -424,9 +409,6 @@ final class ModelWorld {
 
   private boolean hasRecovered(int nodeId) {
     TestNode node = cluster.getNode(nodeId);
-    if (!hasClone(node) && node.isCurrentWitness()) {
-      return true;
-    }
     return !hasClone(node)
         && node.isRunning()
         && !node.replica.isRecovering()

@@ -34,8 +34,6 @@ final class SafetyChecker {
   }
 
   final Map<String, Long> eventCounts = new TreeMap<>();
-  // The oracle's confirmation asks no witness, so a second process can break it.
-  boolean skipsTermQuorum;
   private final List<TestNode> nodes;
   private final Map<Long, RaftReplica> leadersByTerm = new HashMap<>();
   private final Map<Position, EntryHistory> writtenEntries = new HashMap<>();
@@ -75,7 +73,7 @@ final class SafetyChecker {
                 node ->
                     leader.getMembership().getVoterNoncesList().contains(node.replica.getNonce()))
             .count();
-    if (!skipsTermQuorum && confirmingCount >= leader.getQuorumSize()) {
+    if (confirmingCount >= leader.getQuorumSize()) {
       verify(
           leader.getTerm() == getNewestLeaderTerm(leader),
           "a quorum has not left term=%s, although term=%s has a leader",

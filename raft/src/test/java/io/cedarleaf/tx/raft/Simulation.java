@@ -31,9 +31,7 @@ final class Simulation {
     /**
      * Wipes any number of three disks, and accepts losses at any time, with node 0 listed as lost.
      */
-    ACCEPTED_LOSS,
-    /** Has changing witnesses, long outages, and one lost disk or second process at a time. */
-    WITNESSES
+    ACCEPTED_LOSS
   }
 
   private record Event(long dueTick, long order, Runnable action) {}
@@ -67,7 +65,6 @@ final class Simulation {
   // If positive, the index that all nodes must apply before the effects of a trust have ended.
   private long trustEndIndex;
   private boolean exceededLostDiskCount;
-  private TestNode missingNode;
   private boolean faulty = true;
 
   Simulation(long seed, Variant variant) {
@@ -85,9 +82,7 @@ final class Simulation {
             ? chooseFrom(List.of(1, 3, 3, 3))
             : chooseFrom(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
     int voterCount = hasThreeNodes ? 3 : drawnVoterCount;
-    boolean hasWitnesses = variant == Variant.WITNESSES;
-    int nodeCount =
-        (changesMembership ? 5 : voterCount) + (hasWitnesses ? chooseFrom(List.of(1, 1, 3, 4)) : 0);
+    int nodeCount = changesMembership ? 5 : voterCount;
     demotesVoters =
         (random.nextBoolean() && !forcesTrust && !clonesLeaders)
             || forcesDemotion
@@ -97,7 +92,7 @@ final class Simulation {
             || clonesLeaders
             || acceptsLoss;
     startsTwins = !marksLostDisks && random.nextBoolean() && !forcesTrust && !restoresTwoCopies;
-    maxLostDiskCount = Math.min(voterCount / 2, demotesVoters || hasWitnesses ? 1 : 2);
+    maxLostDiskCount = Math.min(voterCount / 2, demotesVoters ? 1 : 2);
     lossRate = chooseFrom(List.of(0.0, 0.02, 0.2));
     lateRate = chooseFrom(List.of(0.0, 0.02, 0.2));
     faultRate = chooseFrom(List.of(0.02, 0.08, 0.2));
@@ -116,9 +111,6 @@ final class Simulation {
             512,
             chooseFrom(List.of(0, 256)));
     cluster = new TestCluster(nodeCount, voterCount, options, random.nextLong());
-    if (hasWitnesses) {
-      changeWitnesses();
-    }
     cluster.nodes.forEach(
         node -> diskCopies.add(new ArrayList<>(List.of(node.disk.createEmpty()))));
   }
@@ -132,27 +124,12 @@ final class Simulation {
       if (variant == Variant.TRUST_AND_DEMOTION && random.nextInt(10) == 0) {
         partitionByMembershipOf(chooseFrom(cluster.nodes));
       }
-      if (variant == Variant.WITNESSES) {
-        if (random.nextInt(300) == 0) {
-          changeWitnesses();
-        }
-        if (random.nextInt(150) == 0) {
-          missingNode = random.nextInt(4) == 0 ? null : chooseFrom(cluster.nodes);
-          cluster.nodes.stream()
-              .filter(_ -> random.nextInt(4) > 0)
-              .forEach(TestNode::stopDuringWrite);
-        }
-      }
       if (variant == Variant.TWIN_BESIDE_EMPTY_DISK) {
         separateTwinsOfALeader();
       }
       runTick();
     }
     faulty = false;
-    missingNode = null;
-    if (variant == Variant.WITNESSES) {
-      cluster.setWitnesses(List.of(diskCopies.size() - 1));
-    }
     repairAll();
     cluster.checker.eventCounts.put("commit under faults", cluster.checker.getCommitIndex());
     awaitConvergence();
@@ -164,20 +141,6 @@ final class Simulation {
       checkCutLink();
     }
     return cluster.checker.eventCounts;
-  }
-
-  /** Chooses among the nodes that never become members. */
-  private void changeWitnesses() {
-    int nodeCount = cluster.nodes.stream().mapToInt(node -> node.id).max().orElseThrow() + 1;
-    int firstId =
-        changesMembership
-            ? 5
-            : cluster.getNode(0).disk.createEmpty().getMembership().getVoterIdsCount();
-    List<Integer> nodeIds =
-        new ArrayList<>(java.util.stream.IntStream.range(firstId, nodeCount).boxed().toList());
-    java.util.Collections.shuffle(nodeIds, random);
-    cluster.setWitnesses(
-        List.copyOf(nodeIds.subList(0, nodeIds.size() >= 3 && random.nextBoolean() ? 3 : 1)));
   }
 
   private void awaitConvergence() {
@@ -266,9 +229,6 @@ final class Simulation {
 
   private boolean hasRecovered(int nodeId, long index) {
     TestNode node = cluster.getNode(nodeId);
-    if (!hasTwin(node) && node.isCurrentWitness()) {
-      return true;
-    }
     return !hasTwin(node)
         && node.isRunning()
         && !node.replica.isRecovering()
@@ -336,8 +296,7 @@ final class Simulation {
       node.requestConfirmation();
     }
     if (node.isLeader() && faulty && changesMembership && random.nextInt(10) == 0) {
-      node.proposeNextRole(
-          variant == Variant.WITNESSES ? random.nextInt(5) : chooseFrom(cluster.nodes).id);
+      node.proposeNextRole(chooseFrom(cluster.nodes).id);
     }
     if (node.isLeader() && hasTwin(node) && random.nextInt(20) == 0) {
       // A leader sends nothing to its own node ID, so only another leader meets its twin.
@@ -373,7 +332,7 @@ final class Simulation {
           scheduleEvent(
               () ->
                   findReachableNodes(source, message.getTargetId())
-                      .forEach(target -> target.receive(message)));
+                      .forEach(target -> target.runTurn(raft -> raft.receive(message))));
         }
       } while (faulty && random.nextDouble() < lateRate);
     }
@@ -386,9 +345,6 @@ final class Simulation {
   private List<TestNode> findReachableNodes(TestNode source, int targetId) {
     return cluster.findNodes(targetId).stream()
         .filter(target -> !blockedLinks.contains(new Link(source, target)))
-        .filter(
-            target ->
-                missingNode == null || !(missingNode.equals(source) || missingNode.equals(target)))
         .toList();
   }
 
@@ -445,7 +401,6 @@ final class Simulation {
         if (!lostDisks.containsKey(node.id)
             && !startsTwins
             && !demotesVoters
-            && variant != Variant.WITNESSES
             && variant != Variant.TWIN_BESIDE_EMPTY_DISK) {
           node.trustDisk();
         }

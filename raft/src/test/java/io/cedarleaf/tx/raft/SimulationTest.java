@@ -19,20 +19,13 @@ final class SimulationTest {
         .parallel()
         .forEach(
             seed -> {
-              for (Variant variant :
-                  Boolean.getBoolean("raft.onlyWitnesses")
-                      ? new Variant[] {Variant.WITNESSES}
-                      : Variant.values()) {
+              for (Variant variant : Variant.values()) {
                 runSeed(seed, variant)
                     .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
               }
             });
 
     System.out.println(new TreeMap<>(eventCounts));
-    assertThat(eventCounts).containsKey("witness vote");
-    if (Boolean.getBoolean("raft.onlyWitnesses")) {
-      return;
-    }
     assertThat(eventCounts)
         .containsKeys(
             "all-voter membership",

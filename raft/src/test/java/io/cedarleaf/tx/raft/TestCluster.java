@@ -67,7 +67,6 @@ final class TestCluster {
   boolean refusesConnections;
 
   final Map<Long, TestNode> nodesByNonce = new HashMap<>();
-  List<Integer> witnessIds = List.of();
   long tickNumber;
   private long valueCount;
 
@@ -125,11 +124,6 @@ final class TestCluster {
             message, next -> Memberships.getNonce(next, node.id) == node.replica.getNonce());
   }
 
-  void setWitnesses(List<Integer> nodeIds) {
-    witnessIds = nodeIds;
-    nodes.forEach(node -> node.runTurn(raft -> raft.setTargetWitnesses(nodeIds)));
-  }
-
   TestNode getNode(int id) {
     return nodes.get(id);
   }
@@ -159,7 +153,6 @@ final class TestCluster {
   TestNode startTwin(TestNode node, FakeDisk disk) {
     var twin = new TestNode(node.id, this, Membership.getDefaultInstance());
     nodes.add(twin);
-    checker.skipsTermQuorum |= !witnessIds.isEmpty();
     twin.restartWith(disk);
     return twin;
   }
@@ -191,7 +184,7 @@ final class TestCluster {
     for (TestNode target : findNodes(message.getTargetId())) {
       if (partitionedNodes.contains(source) == partitionedNodes.contains(target)
           && !unreachableNodes.contains(target)) {
-        target.receive(message);
+        target.runTurn(raft -> raft.receive(message));
         if (refusesConnections && !target.isRunning() && message.getControl().hasVoteRequest()) {
           source.runTurn(raft -> raft.reportNodeDown(target.id, /* successorIndex= */ 0));
         }

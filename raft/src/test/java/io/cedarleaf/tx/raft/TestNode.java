@@ -137,7 +137,6 @@ final class TestNode implements RaftEffects {
     if (disk.markedLost) {
       replica.reportLostData();
     }
-    replica.setTargetWitnesses(cluster.witnessIds);
     replica.reportCommittedEntry(committedPosition.getIndex(), committedPosition.getTerm());
     finishTurn();
   }
@@ -175,30 +174,6 @@ final class TestNode implements RaftEffects {
       action.accept(replica);
       finishTurn();
     }
-  }
-
-  /** A witness stores its state at once. */
-  void receive(RaftMessage message) {
-    if (!message.getControl().hasWitnessRequest()) {
-      runTurn(raft -> raft.receive(message));
-    } else if (isRunning()) {
-      disk.witness = Witness.applyRequest(disk.witness, message);
-      cluster.sentMessages.add(Witness.createReply(disk.witness, message, replica.getNonce()));
-      if (message.getControl().getWitnessRequest().hasVote()) {
-        checker.countEvent("witness vote");
-      }
-    }
-  }
-
-  /** Returns whether this node is no member, and its witness state has every term and commit. */
-  boolean isCurrentWitness() {
-    TestNode leader = cluster.getLeader();
-    return leader != null
-        && isRunning()
-        && !Memberships.getMemberIds(leader.replica.getMembership()).contains(id)
-        && disk.witness.getPosition().getIndex() >= checker.getCommitIndex()
-        && cluster.nodes.stream()
-            .allMatch(node -> node.disk.getTerm() <= disk.witness.getPosition().getTerm());
   }
 
   /** Proposes a unique value and returns its index. */

@@ -31,7 +31,6 @@ final class ScenarioCommand implements Callable<Integer> {
     TRUSTED_DEMOTED_NODE,
     MISSING_MACHINE,
     MISSING_ZONE,
-    WITNESSES,
     CUT_LINK,
     CONTENTION,
     OVERLOAD,
@@ -78,7 +77,7 @@ final class ScenarioCommand implements Callable<Integer> {
         switch (scenario) {
           // With five nodes, some shards can lose their majority while others keep it.
           case NO_MAJORITY -> 5;
-          case MISSING_ZONE, WITNESSES -> 2 * PowerCutScenario.ZONE_COUNT;
+          case MISSING_ZONE -> 2 * PowerCutScenario.ZONE_COUNT;
           default -> 3;
         };
     List<String> nodeOptions =
@@ -88,7 +87,6 @@ final class ScenarioCommand implements Callable<Integer> {
         };
     List<String> jvmOptions =
         switch (scenario) {
-          case WITNESSES -> List.of("-Dcedartx.witnesses=true");
           case OVERLOAD -> LoadScenarios.OVERLOAD_JVM_OPTIONS;
           case RESOURCE_LIMITS, FULL_DISK -> ResourceScenario.JVM_OPTIONS;
           default -> List.of();
@@ -100,7 +98,7 @@ final class ScenarioCommand implements Callable<Integer> {
         var fullDisk = new FullDiskScenario(run)) {
       switch (scenario) {
         case FULL_DISK -> fullDisk.startOnSmallDisks();
-        case MISSING_MACHINE, MISSING_ZONE, WITNESSES -> {
+        case MISSING_MACHINE, MISSING_ZONE -> {
           run.cluster.setZoneCount(PowerCutScenario.ZONE_COUNT);
           run.startCluster(/* useProxies= */ false);
         }
@@ -114,7 +112,7 @@ final class ScenarioCommand implements Callable<Integer> {
         case OLD_DISKS -> new DiskScenarios(run).runOldDisks();
         case WIPED_NODE -> new DiskScenarios(run).runWipedNode();
         case TRUSTED_DEMOTED_NODE -> new DemotionScenarios(run).runTrustedDemotedNode();
-        case MISSING_MACHINE, MISSING_ZONE, WITNESSES -> new PowerCutScenario(run).runScenario();
+        case MISSING_MACHINE, MISSING_ZONE -> new PowerCutScenario(run).runScenario();
         case CUT_LINK -> new DemotionScenarios(run).runCutLink();
         case CONTENTION -> new LoadScenarios(run).runContention();
         case OVERLOAD -> new LoadScenarios(run).runOverload(nodeCpus);

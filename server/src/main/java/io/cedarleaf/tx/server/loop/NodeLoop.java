@@ -43,7 +43,6 @@ import io.cedarleaf.tx.server.loop.replica.IntentMemory;
 import io.cedarleaf.tx.server.loop.replica.RaftComponent;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.loop.replica.ReplicaScheduler;
-import io.cedarleaf.tx.server.loop.replica.WitnessStore;
 import io.cedarleaf.tx.server.loop.snapshot.ReplicaExporter;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotSender;
@@ -183,7 +182,6 @@ public final class NodeLoop implements AutoCloseable {
     recoveries = new RecoveryHandler(context, replicaSet, replicasByGroup);
     automaticTrust = new AutomaticTrust(context, disk.getMarks(), recoveries, replicasByGroup);
     membership = new MembershipComponent(context, environment, disk, health, mapAgent);
-    var witnesses = new WitnessStore(context, frameBatcher, logDirectory);
     components =
         List.of(
             inbox,
@@ -192,8 +190,7 @@ public final class NodeLoop implements AutoCloseable {
             assembler,
             localFrames,
             scrubber,
-            new RaftComponent(context.getTimer(), replicasByGroup, transactions, witnesses),
-            witnesses,
+            new RaftComponent(context.getTimer(), replicasByGroup, transactions),
             new TransactionComponent(frameBatcher, transactions),
             frameBudget,
             linkMonitor,

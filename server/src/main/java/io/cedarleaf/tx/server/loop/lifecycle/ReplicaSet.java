@@ -14,7 +14,6 @@ import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.loop.lifecycle.ReplicaLoader.LoadedReplica;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
-import io.cedarleaf.tx.server.loop.replica.WitnessPlacement;
 import io.cedarleaf.tx.server.loop.snapshot.ReplicaExporter;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
 import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
@@ -190,9 +189,6 @@ public final class ReplicaSet implements LoopComponent {
       // mutation membership-committed-position: replace statement with
       // `replica.getRaft().reportCommittedEntry(0, 0);`
       replica.getRaft().reportPlacement(placement);
-      replica
-          .getRaft()
-          .setTargetWitnesses(WitnessPlacement.chooseWitnesses(context.getMap(), group));
       replica.markRaftChanged();
     } else {
       // mutation recovery-export-before-deletion: delete statement

@@ -10,14 +10,11 @@ import java.util.Map;
 
 /** Passes ticks and received records to the Raft replicas of a loop. */
 public record RaftComponent(
-    TickTimer timer,
-    Map<Integer, ReplicaDriver> replicasByGroup,
-    TransactionService transactions,
-    WitnessStore witnesses)
+    TickTimer timer, Map<Integer, ReplicaDriver> replicasByGroup, TransactionService transactions)
     implements LoopComponent {
   @Override
   public void registerHandlers(RecordHandlers handlers) {
-    handlers.addHandler(RecordKind.RAFT, new RaftRecordHandler(replicasByGroup, witnesses));
+    handlers.addHandler(RecordKind.RAFT, new RaftRecordHandler(replicasByGroup));
     handlers.addListener(RecordKind.REPLICA_REPORT, ReplicaReport.parser(), this::receiveReport);
   }
 

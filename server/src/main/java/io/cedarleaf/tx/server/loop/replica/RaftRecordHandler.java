@@ -18,12 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** Checks received Raft messages, and passes them to their replicas. */
 final class RaftRecordHandler implements RecordHandler {
   private final Map<Integer, ReplicaDriver> replicasByGroup;
-  private final WitnessStore witnesses;
   private final RaftMessage raftMessage = new RaftMessage();
   private @Nullable ReplicaDriver targetReplica;
 
-  RaftRecordHandler(Map<Integer, ReplicaDriver> replicasByGroup, WitnessStore witnesses) {
-    this.witnesses = witnesses;
+  RaftRecordHandler(Map<Integer, ReplicaDriver> replicasByGroup) {
     this.replicasByGroup = replicasByGroup;
   }
 
@@ -39,9 +37,7 @@ final class RaftRecordHandler implements RecordHandler {
   @Override
   public void handleRecord(FrameReader record) {
     ReplicaDriver replica = targetReplica;
-    if (raftMessage.getControl().hasWitnessRequest()) {
-      witnesses.handleRequest(raftMessage);
-    } else if (replica != null && replica.tryAcceptRaftRecord(record.getBody().capacity())) {
+    if (replica != null && replica.tryAcceptRaftRecord(record.getBody().capacity())) {
       replica.getRaft().receive(raftMessage);
       replica.markRaftChanged();
     }

@@ -170,7 +170,7 @@ A wiped node with about 2 GiB to receive was ready after 67 s; the snapshots too
 | Miss | What is known |
 |---|---|
 | The p99 exceeds twice its earlier value long after a restart | Single seconds of 150 to 700 ms, while the leaders return to the cold process. Seconds of 200 ms also occur without an event. The two were not separated |
-| A cut link failed 7,947 saves | A build of mine took a third of the nodes' cores at that time, so the load was near their capacity. But shedding began in the second second, when no request had waited for over 1 s of its 8, and before the cut's end had yielded. The projection of cause 1 is too eager for a deficit that placement is about to end |
+| A cut link failed 7,947 saves | A build of mine took a third of the nodes' cores at that time, so the load was near their capacity; a second run without it failed none. But shedding began in the second second, when no request had waited for over 1 s of its 8, and before the cut's end had yielded. The projection of cause 1 is too eager for a deficit that placement is about to end |
 | After a power cut, a new leader replays its log in turns of 1 to 2 s | Only followers have the limit of 5 ms |
 | [H15](bugs/H15-membership-changes-do-not-end.md) | Not worked on |
 

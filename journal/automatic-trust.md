@@ -45,7 +45,7 @@ A second reader, a model, looked for a history within the documented limits that
 |---|---|---|
 | L105. Node 2 is demoted, and node 0 is missing after a power cut. Nodes 1 and 2 recover by themselves and commit. Then node 2 is down, node 1 starts from an earlier copy on a new machine, and node 0 returns. The two win an all-voter election, and serve without the commit | Reproduced in the simulation: a read returned 1 in place of 2, until node 2 returned | Documentation and the log's warning. The fault model had this limit of every trust, but the option's section and the warning named only copies of whole machines |
 | L106. A `loop-N/` from before a machine's replacement has another directory ID. Its counter was ignored, so it was neither an old copy nor unverified | Reproduced in `RollbackDetectorTest`. On three real processes the node did not recognize the copy either, but the shards waited and nothing was lost, probably because a vote request exposed the old log | It is an old copy |
-| An unverified copy predates a move that is still running, so its new replica gets no `unverified` mark. Its predecessor may have been promoted, and have acknowledged commits. A power cut during its catch-up, with the leader missing, would let it trust a partial log | Read only | None. Marking every replica that starts empty would close it; the cost in availability has not been measured |
+| An unverified copy predates a move that is still running, so its new replica gets no `unverified` mark. Its predecessor may have been promoted, and have acknowledged commits. A power cut during its catch-up, with the leader missing, would let it trust a partial log | Read only | Every replica that a move adds is unverified until its admission. That replaces the rule against trusting an empty replica. `LongOutageTest`, seeds 0 to 99, still needs no operator |
 
 The twelve histories start node 1 after the trust from an unverified copy, a recognized copy or an empty disk, with node 0 restarted or paused, and node 2 demoted or not. The other eleven waited for node 2, and kept the commit.
 I had expected a recognized copy beside a paused node 0 to lose it too, and it did not.

@@ -99,6 +99,23 @@ class MovingReplicaTest {
     assertThat(cluster.runUntil(target::isReady, SETTLE_TIME)).isTrue();
   }
 
+  @Test
+  @DetectsMutation(
+      name = "automatic-trust-added",
+      rule = "A replica that a move has added is unverified until it is admitted.")
+  void targetFromAnUnrecognizedOldCopyIsUnverified() {
+    target.kill();
+    target.replaceDisk(targetDiskBeforeMove);
+    target.storeMap(mapBeforeMove);
+    assertNeverReady(target);
+    assertThat(target.getDisk().marks().listFiles()).contains("0.unverified");
+
+    blockedTarget.stop();
+    operator.waitUntilSettled();
+    cluster.waitUntilReady();
+    assertThat(target.getDisk().marks().listFiles()).doesNotContain("0.unverified");
+  }
+
   /** A copy can hold the mark of a replica without the map that adds it, which is stored later. */
   @ParameterizedTest(name = "hasAddedMark={0}")
   @ValueSource(booleans = {false, true})

@@ -93,12 +93,9 @@ public final class AutomaticTrust implements LoopComponent {
     }
   }
 
-  /** An empty replica has no mark if the map of an unverified directory did not list it. */
   private boolean isVerified(ReplicaDriver replica) {
-    // mutation automatic-trust-unverified: replace statement with `return
-    // replica.getRaft().getLastIndex() > 0;`
-    return replica.getRaft().getLastIndex() > 0
-        && !marks.hasMark(replica.getGroup(), ReplicaMarks.Kind.UNVERIFIED);
+    // mutation automatic-trust-unverified: replace statement with `return true;`
+    return !marks.hasMark(replica.getGroup(), ReplicaMarks.Kind.UNVERIFIED);
   }
 
   private void finishRecovery(List<GroupRecovery> results) {

@@ -142,6 +142,11 @@ final class ReplicaLoader {
     boolean hasLostData =
         disk.getLog().hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
     if (disk.getMarks().hasMark(group, Kind.NEW) || (isAdded && isLogMissing && !hasLostData)) {
+      if (isAdded) {
+        // The directory may be an unrecognized copy from before an earlier replica of this move.
+        // mutation automatic-trust-added: delete statement
+        disk.getMarks().addMark(group, Kind.UNVERIFIED, () -> {});
+      }
       initializeLog(group, start);
       return;
     }

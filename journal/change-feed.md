@@ -59,3 +59,18 @@ The cost of an active feed is not established. Three nodes with 12 shards took 2
 | A continuous backup | 646 |
 
 The noise exceeds any difference, and the runs with a feed ended before any change row was collected. The goal of at most 10% at 40,000 saves/s needs a quiet machine. If it is missed, the first thing to try is one row per log entry instead of one per transaction.
+
+## At the peak rate
+
+One run each at `148bce4c`, on an idle 32-core machine at an offered 40,000 saves/s: `tools/benchmark/feeds --ram-disk --warm-up-seconds 20 --phase-seconds 15`, and the same with `--standby --cores 5`. **Every target is missed.**
+
+| Phase | Committed saves/s | Commit p99 | CPU per save, µs |
+|---|---:|---|---:|
+| Consumers | 24,804 | Over 1% failed | 512 |
+| Continuous backup | 22,711 | Over 1% failed | 740 |
+| Standby | 28,900 | Over 1% failed | 411 |
+
+The lag's p99 was 51 s. The backup copied no record in its first 14 s. The promoted standby committed after 4.6 s, and lacked 62 s of commits.
+
+The first run exited with an error and was not verified. Its phases' windows look shifted: the line without a feed had the lag figures and an implausible 96 µs per save, and the last phase lay beyond the timelines.
+So repair the tool's windows before profiling. The cause of the misses is unknown.

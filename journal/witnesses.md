@@ -10,15 +10,18 @@ with automatic trust as an option. Commit 7bcdc92c has the code, which `-Dcedart
 
 | | Wait for an operator | Automatic trust | Witnesses |
 |---|---|---|---|
-| Commit p50 / p99, all up, ms | 7.0 / 31.9 | The same commit path | 11.1 / 25.1 |
-| One node down | 7.2 / 21.2 | The same commit path | 12.5 / 29.3 |
+| Commit p50, all up, ms | 7.8; 7.4; 7.3 | The same commit path | 11.4; 11.4; 11.1 |
+| p99 | 21.2; 16.8; 23.8 | | 26.4; 24.7; 27.4 |
+| Commit p50, one node down, ms | 8.0; 7.2; 7.2 | The same commit path | 12.9; 12.7; 12.6 |
+| p99 | 28.6; 16.5; 22.1 | | 33.4; 26.7; 33.7 |
 | Shards that two failures stop, on 4, 5, 6, 9 and 60 machines, % | 50, 30, 20, 8.3, 0.2 | The same | 100, 60, 20, 8.3, 0.2 |
 | Time from the start to service without a zone | Until an operator acts | 11 to 16 s, with a delay of 5 s | 14 to 25 s, on a busier machine. In the simulation 4.9 s |
 | A rolled-back machine beside a missing one | Waits | Can lose commits | Waits, or serves without a loss |
 | Fewest machines | 3 | 3 | 4, and 6 for a zone |
 | Lines of product code | 0 | 200 | 757, without the parts below |
 
-The latencies are one run each of `tools/benchmark/witnesses` in that commit: six nodes on one idle machine, 10,000 `uniform` saves/s for 20 s, three witnesses for each shard, all verified.
+The latencies are three alternating runs of `tools/benchmark/witnesses` in that commit: six nodes on one idle machine, 10,000 `uniform` saves/s for 20 s, three witnesses for each shard, all verified.
+Witnesses added 3.7 to 8 ms to the p99 with all nodes up, against a limit of 2 ms for a default. An earlier single pair had 31.9 ms without them and 25.1 with them.
 The shares count every pair of failed machines against the first map of 60 shards in three zones.
 
 ## The rules that were built

@@ -7,7 +7,7 @@ import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.intent.Intent;
-import io.cedarleaf.tx.transaction.maintenance.FeedHandler;
+import io.cedarleaf.tx.transaction.maintenance.FeedExpirer;
 import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -38,7 +38,7 @@ final class Sweeper {
   private final Validator validator;
   private final Coordinator coordinator;
   private final Participant participant;
-  private final FeedHandler feedHandler;
+  private final FeedExpirer feedExpirer;
   private long nextSweepNanos;
   private long sweepCount;
 
@@ -46,8 +46,8 @@ final class Sweeper {
       Validator validator,
       Coordinator coordinator,
       Participant participant,
-      FeedHandler feedHandler) {
-    this.feedHandler = feedHandler;
+      FeedExpirer feedExpirer) {
+    this.feedExpirer = feedExpirer;
     this.leadership = validator.leadership;
     this.validator = validator;
     this.coordinator = coordinator;
@@ -85,7 +85,7 @@ final class Sweeper {
       leadership.context.countEvent(Event.STAGED_EXPIRED);
       coordinator.abort(id, AbortReason.ABORT_REASON_TIMED_OUT, EXPIRY_TIMEOUT_MILLIS, _ -> {});
     }
-    feedHandler.expireFeeds(oracleTimestamp);
+    feedExpirer.expireFeeds(oracleTimestamp);
     Duration lifetime = leadership.context.options.snapshotLifetime();
     long horizon = lifetimes.findMaxTimestamp(lifetime);
     for (Pin pin : leadership.state.maintenance.pins.copyRows()) {

@@ -28,15 +28,11 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ObservedTimestamps;
 import io.cedarleaf.tx.transaction.runtime.ResultPacer;
-import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.ChangeCompactor;
 import io.cedarleaf.tx.transaction.state.ChangeDecoder;
 import io.cedarleaf.tx.transaction.state.FeedTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -45,74 +41,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of the calls for change feeds. */
 public final class FeedHandler {
-  /** Timestamps jump after a downtime of the cluster, during which no consumer could advance. */
-  private static final long GRACE_MILLIS = 30_000;
-
   private final Leadership leadership;
   private final FeedTable table;
-  private final FeedExpirySender expirySender;
+  private final FeedExpirer expirer;
 
   /** This replica has applied everything that will ever commit or abort up to this timestamp. */
   private long resolvedTimestamp;
 
-  /** For each feed above its maximum lag, when it expires. */
-  private Map<String, Long> expiryNanosByName = Map.of();
-
-  /** The creations and deletions that are proposed, and not applied yet. */
-  private int pendingChangeCount;
-
-  public FeedHandler(Leadership leadership) {
+  public FeedHandler(Leadership leadership, FeedExpirer expirer) {
     this.leadership = leadership;
     this.table = leadership.state.feeds;
-    this.expirySender = new FeedExpirySender(leadership);
+    this.expirer = expirer;
   }
 
   public void handleCall(FeedCall call, Responder responder) {
     new Execution(call, responder).start();
-  }
-
-  /** Expires the feeds that hold the horizon for too long, or on a disk that has no room for it. */
-  public void expireFeeds(long oracleTimestamp) {
-    long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
-    Map<String, Long> deadlines = new HashMap<>();
-    for (FeedRecord feed : table.listActiveFeeds()) {
-      long lag = oracleTimestamp - FeedTable.getReleasedTimestamp(feed);
-      int maxLagSeconds = feed.getOptions().getMaxLagSeconds();
-      if (FeedTable.getReleasedTimestamp(feed)
-          < leadership
-              .timestampClient
-              .getLifetimes()
-              .findMaxTimestamp(Duration.ofSeconds(maxLagSeconds))) {
-        String name = feed.getOptions().getName();
-        long deadlineNanos =
-            expiryNanosByName.getOrDefault(name, leadership.context.getDeadlineNanos(GRACE_MILLIS));
-        deadlines.put(name, deadlineNanos);
-        // mutation feed-max-lag: replace condition with `false`
-        if (leadership.context.hasPassed(deadlineNanos)) {
-          proposeExpiry(feed, "its lag exceeded max_lag_seconds=" + maxLagSeconds);
-        }
-      }
-      // mutation feed-disk-space: replace condition with `false`
-      if (lag > lifetime && leadership.log.isRetentionSpaceLow()) {
-        proposeExpiry(feed, "a disk had no space for the changes that were not acknowledged");
-      }
-    }
-    expiryNanosByName = deadlines;
-    // mutation feed-expiry-all-shards: delete statement
-    expirySender.sendExpiries(oracleTimestamp);
-  }
-
-  private void proposeExpiry(FeedRecord feed, String reason) {
-    // The command would follow them in the log, and could expire the next feed of that name.
-    // mutation late-feed-expiry: replace condition with `false`
-    if (pendingChangeCount > 0) {
-      return;
-    }
-    var expiry =
-        FeedCommand.newBuilder().setName(feed.getOptions().getName()).setExpiryReason(reason);
-    leadership.proposals.propose(
-        Command.newBuilder().setFeed(expiry),
-        _ -> leadership.context.countEvent(Event.FEED_EXPIRED));
   }
 
   /** Raises resolvedTimestamp to oracleTimestamp, or to below the oldest intent. */
@@ -175,12 +118,7 @@ public final class FeedHandler {
 
     /** The caller repeats the call until a reply shows the expiries. */
     private void adoptExpiries() {
-      for (FeedRecord feed : table.listActiveFeeds()) {
-        String reason = FeedExpirySender.findReason(call.getExpire(), feed);
-        if (reason != null) {
-          proposeExpiry(feed, reason);
-        }
-      }
+      expirer.adoptExpiries(call.getExpire());
       sendReply(FeedReply.newBuilder().addAllFeeds(table.listFeeds()));
     }
 
@@ -199,11 +137,11 @@ public final class FeedHandler {
         refuseCall(RefusalCode.UNAVAILABLE, ObservedTimestamps.UPGRADE_MESSAGE);
         return;
       }
-      pendingChangeCount++;
+      expirer.beginFeedChange();
       leadership.proposals.propose(
           Command.newBuilder().setFeed(command).setObservedTimestamp(call.getObservedTimestamp()),
           _ -> {
-            pendingChangeCount--;
+            expirer.endFeedChange();
             callback.run();
           });
     }

@@ -1,0 +1,99 @@
+package io.cedarleaf.tx.transaction.maintenance;
+
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.FeedCommand;
+import io.cedarleaf.tx.transaction.proto.FeedExpiries;
+import io.cedarleaf.tx.transaction.proto.FeedRecord;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.state.FeedTable;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A leader's decisions on the expiry of change feeds. */
+public final class FeedExpirer {
+  /** Timestamps jump after a downtime of the cluster, during which no consumer could advance. */
+  private static final long GRACE_MILLIS = 30_000;
+
+  private final Leadership leadership;
+  private final FeedTable table;
+  private final FeedExpirySender expirySender;
+
+  /** For each feed above its maximum lag, when it expires. */
+  private Map<String, Long> expiryNanosByName = Map.of();
+
+  /** The creations and deletions that are proposed, and not applied yet. */
+  private int pendingChangeCount;
+
+  public FeedExpirer(Leadership leadership) {
+    this.leadership = leadership;
+    this.table = leadership.state.feeds;
+    this.expirySender = new FeedExpirySender(leadership);
+  }
+
+  /** Call it before proposing a feed's creation or deletion. */
+  void beginFeedChange() {
+    pendingChangeCount++;
+  }
+
+  /** Call it once that command has been applied. */
+  void endFeedChange() {
+    pendingChangeCount--;
+  }
+
+  /** Expires the feeds that have expired on another shard. */
+  void adoptExpiries(FeedExpiries expiries) {
+    for (FeedRecord feed : table.listActiveFeeds()) {
+      String reason = FeedExpirySender.findReason(expiries, feed);
+      if (reason != null) {
+        proposeExpiry(feed, reason);
+      }
+    }
+  }
+
+  /** Expires the feeds that hold the horizon for too long, or on a disk that has no room for it. */
+  public void expireFeeds(long oracleTimestamp) {
+    long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
+    Map<String, Long> deadlines = new HashMap<>();
+    for (FeedRecord feed : table.listActiveFeeds()) {
+      long lag = oracleTimestamp - FeedTable.getReleasedTimestamp(feed);
+      int maxLagSeconds = feed.getOptions().getMaxLagSeconds();
+      if (FeedTable.getReleasedTimestamp(feed)
+          < leadership
+              .timestampClient
+              .getLifetimes()
+              .findMaxTimestamp(Duration.ofSeconds(maxLagSeconds))) {
+        String name = feed.getOptions().getName();
+        long deadlineNanos =
+            expiryNanosByName.getOrDefault(name, leadership.context.getDeadlineNanos(GRACE_MILLIS));
+        deadlines.put(name, deadlineNanos);
+        // mutation feed-max-lag: replace condition with `false`
+        if (leadership.context.hasPassed(deadlineNanos)) {
+          proposeExpiry(feed, "its lag exceeded max_lag_seconds=" + maxLagSeconds);
+        }
+      }
+      // mutation feed-disk-space: replace condition with `false`
+      if (lag > lifetime && leadership.log.isRetentionSpaceLow()) {
+        proposeExpiry(feed, "a disk had no space for the changes that were not acknowledged");
+      }
+    }
+    expiryNanosByName = deadlines;
+    // mutation feed-expiry-all-shards: delete statement
+    expirySender.sendExpiries(oracleTimestamp);
+  }
+
+  private void proposeExpiry(FeedRecord feed, String reason) {
+    // The command would follow them in the log, and could expire the next feed of that name.
+    // mutation late-feed-expiry: replace condition with `false`
+    if (pendingChangeCount > 0) {
+      return;
+    }
+    var expiry =
+        FeedCommand.newBuilder().setName(feed.getOptions().getName()).setExpiryReason(reason);
+    leadership.proposals.propose(
+        Command.newBuilder().setFeed(expiry),
+        _ -> leadership.context.countEvent(Event.FEED_EXPIRED));
+  }
+}

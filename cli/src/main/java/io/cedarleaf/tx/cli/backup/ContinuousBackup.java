@@ -105,15 +105,19 @@ final class ContinuousBackup {
     this.errors = errors;
     view = new ArchiveView(intervalListener);
     fullBackups = new FullBackupScheduler(view, schedule, writerFactory, errors);
-    partCount =
-        IntStream.rangeClosed(1, Math.min(connection.parallelism, Limits.MAX_FEED_PART_COUNT))
-            .filter(count -> connection.getShardCount() % count == 0)
-            .max()
-            .orElseThrow();
+    partCount = choosePartCount(connection.getShardCount());
     pageSizers =
         Stream.generate(() -> connection.client.getFeeds().createPageSizer(/* maxSizeBytes= */ 0))
             .limit(partCount)
             .toList();
+  }
+
+  /** Returns the most parts with which each shard serves only one. */
+  static int choosePartCount(int shardCount) {
+    return IntStream.rangeClosed(1, Limits.MAX_FEED_PART_COUNT)
+        .filter(count -> shardCount % count == 0)
+        .max()
+        .orElseThrow();
   }
 
   /** Outlasts outages of the cluster and the target. Throws if the cluster refuses for good. */

@@ -152,6 +152,9 @@ paths:
                 part: {type: integer, minimum: 0, maximum: 63, default: 0}
                 size_bytes: {type: integer, minimum: 0, maximum: 4194304, default: 1048576}
                 include_outcomes: {type: boolean}
+                after_timestamp: {$ref: '#/components/schemas/Decimal', description: Skips the transactions from position up to this commit timestamp. Needs max_timestamp.}
+                max_timestamp: {$ref: '#/components/schemas/Decimal', description: 'The page ends at this commit timestamp or sooner, and never exceeds size_bytes.'}
+                resolve_only: {type: boolean, description: 'Returns a new available_timestamp, and no transaction.'}
       responses:
         '200':
           description: The page, which may be empty.
@@ -429,6 +432,8 @@ components:
         position: {type: string, description: Where the next page begins.}
         resolved_timestamp: {$ref: '#/components/schemas/Decimal'}
         caught_up: {type: boolean, description: Pause before the next read.}
+        available_timestamp: {$ref: '#/components/schemas/Decimal', description: The commits up to this timestamp can be read now.}
+        suggested_span: {$ref: '#/components/schemas/Decimal', description: The difference of max_timestamp and after_timestamp that fills half of size_bytes.}
     Change:
       type: object
       required: [op, partition]

@@ -78,6 +78,24 @@ test("a feed joins its snapshot, and resumes after a transaction", async () => {
   await client.feeds.delete("whole");
 });
 
+test("a consumer reads a backlog in intervals", async () => {
+  await client.feeds.create("backlog");
+  const timestamps = [];
+  for (let count = 0; count < 60; count++) {
+    const put = { op: "put", ...createKey(), value: "x".repeat(1000), expected_version: "absent" };
+    timestamps.push((await commit(put)).commit_timestamp);
+  }
+
+  const pages = await readUpToNow("backlog", { sizeBytes: 8000 });
+
+  assert.deepEqual(
+    pages.flatMap((page) => page.transactions.map(({ commit_timestamp }) => commit_timestamp)),
+    timestamps,
+  );
+  assert.ok(pages.some((page) => page.suggested_span && !page.available_timestamp));
+  await client.feeds.delete("backlog");
+});
+
 test("a consumer that starts in an outage waits for its end", async () => {
   await client.feeds.create("outage");
   const outageEndMillis = performance.now() + 3000;

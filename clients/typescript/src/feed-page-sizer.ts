@@ -1,42 +1,60 @@
+import { getHeapStatistics } from "node:v8";
 import type { FeedPage } from "./feed-types.js";
 
 const DEFAULT_PAGE_BYTES = 1 << 20;
+const MAX_PAGE_BYTES = 4 << 20;
 const MIN_PAGE_BYTES = 16 << 10;
 const SHRINK_DIVISOR = 4;
 /** After a page within this part of the timeout, one of twice the size still has a margin. */
 const TIMEOUT_DIVISOR = 3;
+const MAX_READ_COUNT = 64;
+/** What the consumers of all parts may have in flight or buffered. Pages are about half full. */
+const MAX_BUFFER_BYTES = Math.min(128 << 20, getHeapStatistics().heap_size_limit / 16);
 
 /**
- * Chooses size_bytes for the consecutive reads of one consumer. A page must arrive within the
- * request's timeout, or its resends never end.
+ * Chooses size_bytes for the reads of one consumer, and how many of them run at once. A page must
+ * arrive within the request's timeout, or its resends never end.
  */
 export class FeedPageSizer {
-  readonly #maxBytes: number;
+  readonly #requestedBytes: number;
   readonly #maxGrowthMillis: number;
-  #sizeBytes: number;
+  sizeBytes: number;
+  readCount = 1;
 
-  constructor(requestedBytes: number | undefined, timeoutMillis: number) {
-    this.#maxBytes =
-      requestedBytes === undefined || requestedBytes === 0 ? DEFAULT_PAGE_BYTES : requestedBytes;
+  /** A requestedBytes of 0 selects the default. */
+  constructor(requestedBytes: number, timeoutMillis: number) {
+    this.#requestedBytes = requestedBytes;
     this.#maxGrowthMillis = timeoutMillis / TIMEOUT_DIVISOR;
-    this.#sizeBytes = this.#maxBytes;
+    this.sizeBytes = requestedBytes || DEFAULT_PAGE_BYTES;
   }
 
-  /** Returns the result of read, and adjusts the size that the next call passes to it. */
-  async readPage(read: (sizeBytes: number) => Promise<FeedPage>): Promise<FeedPage> {
-    const sizeBytes = this.#sizeBytes;
-    const startMillis = performance.now();
-    try {
-      const page = await read(sizeBytes);
-      if (performance.now() - startMillis <= this.#maxGrowthMillis)
-        this.#sizeBytes = Math.min(2 * sizeBytes, this.#maxBytes);
-      return page;
-    } catch (error) {
-      this.#sizeBytes = Math.max(
-        Math.floor(sizeBytes / SHRINK_DIVISOR),
-        Math.min(sizeBytes, MIN_PAGE_BYTES),
-      );
-      throw error;
-    }
+  /** Records a read without max_timestamp. */
+  recordPage(elapsedMillis: number): void {
+    this.#raiseSize(DEFAULT_PAGE_BYTES, elapsedMillis);
+  }
+
+  /** Records a read with max_timestamp. Either way, the bytes in flight double per round trip. */
+  recordInterval(page: FeedPage, elapsedMillis: number): void {
+    const previousBytes = this.sizeBytes;
+    this.#raiseSize(MAX_PAGE_BYTES, elapsedMillis);
+    if (this.sizeBytes !== previousBytes || elapsedMillis > this.#maxGrowthMillis) return;
+    const partCount = parseInt(page.position.slice(2, 4), 16);
+    const maxCount = Math.floor(MAX_BUFFER_BYTES / partCount / this.sizeBytes);
+    this.readCount = Math.max(1, Math.min(this.readCount + 1, maxCount, MAX_READ_COUNT));
+  }
+
+  recordFailure(): void {
+    this.sizeBytes = Math.max(
+      Math.floor(this.sizeBytes / SHRINK_DIVISOR),
+      Math.min(this.sizeBytes, MIN_PAGE_BYTES),
+    );
+    this.readCount = Math.max(1, Math.floor(this.readCount / SHRINK_DIVISOR));
+  }
+
+  #raiseSize(maxBytes: number, elapsedMillis: number): void {
+    this.sizeBytes = Math.min(
+      elapsedMillis <= this.#maxGrowthMillis ? 2 * this.sizeBytes : this.sizeBytes,
+      this.#requestedBytes || maxBytes,
+    );
   }
 }

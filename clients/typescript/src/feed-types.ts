@@ -71,4 +71,7 @@ export interface FeedPage {
   /** No later page has a commit at or below this timestamp. "0" until the snapshot is complete. */
   resolved_timestamp: string;
   caught_up: boolean;
+  /** With these, consume reads ahead. */
+  available_timestamp?: string;
+  suggested_span?: string;
 }

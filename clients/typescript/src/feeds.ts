@@ -7,10 +7,10 @@ import {
   UnknownOutcomeError,
 } from "./errors.js";
 import { FeedPageSizer } from "./feed-page-sizer.js";
+import { FeedPrefetcher, POLL_INTERVAL_MILLIS } from "./feed-prefetcher.js";
 import type { Feed, FeedOptions, FeedPage, FeedReadOptions } from "./feed-types.js";
 import { normalizeOptions } from "./options.js";
 
-const POLL_INTERVAL_MILLIS = 100;
 const ACKNOWLEDGMENT_INTERVAL_MILLIS = 5000;
 /** The refusals that hold for every send of a request. */
 const FINAL_CODES = ["INVALID_ARGUMENT", "LIMIT_EXCEEDED", "FEED_NOT_FOUND", "FEED_EXPIRED"];
@@ -76,22 +76,28 @@ export class FeedClient {
     { acknowledge = true, ...options }: FeedReadOptions & { acknowledge?: boolean } = {},
   ): AsyncGenerator<FeedPage, never> {
     const fields: FeedReadOptions & { size_bytes?: number } = normalizeOptions(options);
-    const sizer = new FeedPageSizer(fields.size_bytes, this.#dispatcher.timeoutMillis);
-    const readPage = (overrides: FeedReadOptions) =>
-      sizer.readPage((sizeBytes) => this.read(name, { ...fields, ...overrides, sizeBytes }));
-    let page = await repeatUntilAvailable(() => readPage({}));
+    const prefetcher = new FeedPrefetcher(
+      (request) => this.#post(name, "read", { ...fields, ...request }),
+      new FeedPageSizer(fields.size_bytes ?? 0, this.#dispatcher.timeoutMillis),
+    );
+    let page = await repeatUntilAvailable(() => prefetcher.readPage());
     let nextAcknowledgmentMillis = 0;
+    let acknowledgment: Promise<unknown> | undefined;
     for (;;) {
-      const { position, caught_up } = page;
+      const { position } = page;
       yield page;
-      if (caught_up) await sleep(POLL_INTERVAL_MILLIS);
       page = await repeatUntilAvailable(async () => {
-        if (acknowledge && performance.now() >= nextAcknowledgmentMillis) {
-          await this.acknowledge(name, position).finally(() => {
+        if (acknowledge && !acknowledgment && performance.now() >= nextAcknowledgmentMillis) {
+          nextAcknowledgmentMillis = Infinity;
+          acknowledgment = this.acknowledge(name, position).finally(() => {
             nextAcknowledgmentMillis = performance.now() + ACKNOWLEDGMENT_INTERVAL_MILLIS;
           });
+          acknowledgment.catch(() => undefined);
         }
-        return readPage({ position });
+        // The pages of a busy feed do not wait for this round, so a later call reports its failure.
+        if (nextAcknowledgmentMillis !== Infinity || !prefetcher.isBusy())
+          await acknowledgment?.finally(() => (acknowledgment = undefined));
+        return prefetcher.readPage();
       });
     }
   }

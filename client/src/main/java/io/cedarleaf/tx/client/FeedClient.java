@@ -23,9 +23,12 @@ import org.jspecify.annotations.Nullable;
  * outcome of a change is unknown.
  */
 public final class FeedClient {
-  private static final long POLL_INTERVAL_NANOS = 100_000_000;
   private static final int MAX_DELETION_ATTEMPT_COUNT = 20;
   private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = 5_000_000_000L;
+
+  /** What a reader may have in flight or buffered. Its pages are about half full. */
+  private static final long READER_BUFFER_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final CedartxClient client;
 
@@ -75,9 +78,18 @@ public final class FeedClient {
     return new FeedReader(request, acknowledges);
   }
 
+  /**
+   * For a consumer that acknowledges by itself. The reads get the fields of template other than its
+   * position. All parts of the feed together may have maxBufferBytes in flight or buffered, and
+   * each at least one page.
+   */
+  public FeedPrefetcher createPrefetcher(ReadFeedRequest template, long maxBufferBytes) {
+    return new FeedPrefetcher(client, template, maxBufferBytes);
+  }
+
   /** For a consumer that sends its own reads. A non-zero maxSizeBytes limits their size_bytes. */
   public FeedPageSizer createPageSizer(int maxSizeBytes) {
-    return new FeedPageSizer(maxSizeBytes, client.getOptions().timeout());
+    return new FeedPageSizer(maxSizeBytes, client.getOptions().timeout(), /* maxBufferBytes= */ 0);
   }
 
   /**
@@ -140,77 +152,59 @@ public final class FeedClient {
 
   /** Reads the consecutive pages of one part of a feed, one call at a time. */
   public final class FeedReader {
-    private final ReadFeedRequest.Builder request;
+    private final String name;
     private final boolean acknowledges;
-    private final FeedPageSizer pageSizer;
+    private final FeedPrefetcher prefetcher;
+    private String position;
+    private boolean isBusy;
 
-    /** The read at the position of request, if it has begun. */
-    private @Nullable CompletableFuture<FeedPage> nextPage;
+    /** The latest one, until a call has taken its result. */
+    private @Nullable CompletableFuture<?> acknowledgment;
 
-    private boolean isCaughtUp;
     private long nextAcknowledgmentNanos;
 
     private FeedReader(ReadFeedRequest request, boolean acknowledges) {
+      this.name = request.getName();
       this.acknowledges = acknowledges;
-      this.request = request.toBuilder();
-      this.pageSizer = createPageSizer(request.getSizeBytes());
+      this.position = request.getPosition();
+      this.prefetcher = new FeedPrefetcher(client, request, READER_BUFFER_BYTES);
       nextAcknowledgmentNanos = getNowNanos();
     }
 
     /**
-     * Returns the next page, after a pause if the previous one was caught up. The call declares
-     * that all earlier pages are processed and their position is stored, and acknowledges that
-     * every few seconds. After a failure, the next call continues from the same position.
+     * Returns the next page, after a pause if the feed had nothing more. The call declares that all
+     * earlier pages are processed and their position is stored, and acknowledges that every few
+     * seconds. After a failure, the next call continues from the same position.
      */
     public CompletableFuture<FeedPage> readPage() {
-      var pause = new CompletableFuture<Boolean>();
-      client
-          .getScheduler()
-          .schedule(isCaughtUp ? POLL_INTERVAL_NANOS : 0, () -> pause.complete(true));
-      return pause
-          .thenCompose(paused -> acknowledgeIfDue())
-          .thenCompose(acknowledged -> takeNextPage())
-          .thenApply(this::advancePosition);
-    }
-
-    private CompletableFuture<FeedPage> takeNextPage() {
-      CompletableFuture<FeedPage> page = nextPage;
-      nextPage = null;
-      return page == null ? startRead() : page;
-    }
-
-    private CompletableFuture<FeedPage> startRead() {
-      long startNanos = getNowNanos();
-      return read(request.setSizeBytes(pageSizer.getSizeBytes()).build())
-          .whenComplete(
-              (page, failure) -> {
-                if (failure == null) {
-                  pageSizer.recordPage(page, getNowNanos() - startNanos);
-                } else if (failure.getCause() instanceof UnavailableException
-                    || failure.getCause() instanceof OverloadedException) {
-                  pageSizer.recordFailure();
-                }
+      return acknowledgeIfDue()
+          .thenCompose(acknowledged -> prefetcher.readPage(position, Long.MAX_VALUE))
+          .thenApply(
+              page -> {
+                position = page.getPosition();
+                isBusy = prefetcher.isBusy();
+                return page;
               });
     }
 
-    /** The cluster reads the next page while the caller processes this one. */
-    private FeedPage advancePosition(FeedPage page) {
-      request.setPosition(page.getPosition());
-      isCaughtUp = page.getCaughtUp();
-      nextPage = isCaughtUp ? null : startRead();
-      return page;
-    }
-
+    /** The pages of a busy feed do not wait for this round, so a later call reports its failure. */
     private CompletableFuture<?> acknowledgeIfDue() {
-      if (!acknowledges
-          || FeedPosition.isSymbolic(request.getPosition())
-          || getNowNanos() - nextAcknowledgmentNanos < 0) {
+      if (acknowledges
+          && acknowledgment == null
+          && !FeedPosition.isSymbolic(position)
+          && getNowNanos() - nextAcknowledgmentNanos >= 0) {
+        acknowledgment =
+            acknowledge(name, position)
+                .whenComplete(
+                    (feed, failure) ->
+                        nextAcknowledgmentNanos = getNowNanos() + ACKNOWLEDGMENT_INTERVAL_NANOS);
+      }
+      CompletableFuture<?> latest = acknowledgment;
+      if (latest == null || (isBusy && !latest.isDone())) {
         return CompletableFuture.completedFuture(false);
       }
-      return acknowledge(request.getName(), request.getPosition())
-          .whenComplete(
-              (feed, failure) ->
-                  nextAcknowledgmentNanos = getNowNanos() + ACKNOWLEDGMENT_INTERVAL_NANOS);
+      acknowledgment = null;
+      return latest;
     }
 
     private long getNowNanos() {

@@ -1,12 +1,13 @@
 package io.cedarleaf.tx.client;
 
+import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import java.time.Duration;
 
 /**
- * Chooses size_bytes for the consecutive reads of one consumer. A page must arrive within the
- * request's timeout, or its resends never end. One thread at a time.
+ * Chooses size_bytes for the reads of one consumer, and how many of them run at once. A page must
+ * arrive within the request's timeout, or its resends never end. One thread at a time.
  */
 public final class FeedPageSizer {
   private static final int MIN_PAGE_BYTES = 16 << 10;
@@ -18,11 +19,19 @@ public final class FeedPageSizer {
   /** After a page within this part of the timeout, one of twice the size still has a margin. */
   private static final int TIMEOUT_DIVISOR = 3;
 
+  private static final int MAX_READ_COUNT = 64;
+
   private final int requestedBytes;
   private final long maxGrowthNanos;
-  private int sizeBytes;
 
-  FeedPageSizer(int requestedBytes, Duration timeout) {
+  /** For all parts of the feed together. */
+  private final long maxBufferBytes;
+
+  private int sizeBytes;
+  private int readCount = 1;
+
+  FeedPageSizer(int requestedBytes, Duration timeout, long maxBufferBytes) {
+    this.maxBufferBytes = maxBufferBytes;
     this.requestedBytes = requestedBytes;
     this.maxGrowthNanos = timeout.toNanos() / TIMEOUT_DIVISOR;
     this.sizeBytes = requestedBytes == 0 ? Limits.DEFAULT_FEED_PAGE_BYTES : requestedBytes;
@@ -32,10 +41,40 @@ public final class FeedPageSizer {
     return sizeBytes;
   }
 
-  /** Records that a read has returned page after elapsedNanos. */
+  /** Returns how many pages may be in flight or buffered. */
+  int getReadCount() {
+    return readCount;
+  }
+
+  /** Returns whether page indicates a high rate of changes. */
+  boolean isBusy(FeedPage page) {
+    return page.getTransactionsCount() > 0
+        && page.getSerializedSize() > Math.min(BUSY_PAGE_BYTES, sizeBytes / 4);
+  }
+
+  /** Records that a read without max_timestamp has returned page after elapsedNanos. */
   public void recordPage(FeedPage page, long elapsedNanos) {
-    boolean isBusy = page.getTransactionsCount() > 0 && page.getSerializedSize() > BUSY_PAGE_BYTES;
-    int maxBytes = isBusy ? Limits.MAX_FEED_PAGE_BYTES : Limits.DEFAULT_FEED_PAGE_BYTES;
+    raiseSize(
+        isBusy(page) ? Limits.MAX_FEED_PAGE_BYTES : Limits.DEFAULT_FEED_PAGE_BYTES, elapsedNanos);
+  }
+
+  /** Records a read with max_timestamp. Either way, the bytes in flight double per round trip. */
+  void recordInterval(FeedPage page, long elapsedNanos) {
+    int previousBytes = sizeBytes;
+    raiseSize(Limits.MAX_FEED_PAGE_BYTES, elapsedNanos);
+    if (sizeBytes == previousBytes && elapsedNanos <= maxGrowthNanos) {
+      int partCount = FeedPosition.decodePosition(page.getPosition()).partCount();
+      long maxCount = Math.min(MAX_READ_COUNT, maxBufferBytes / partCount / sizeBytes);
+      readCount = (int) Math.max(1, Math.min(readCount + 1, maxCount));
+    }
+  }
+
+  /** Records that the reads after a page were useless. */
+  void resetReadCount() {
+    readCount = 1;
+  }
+
+  private void raiseSize(int maxBytes, long elapsedNanos) {
     sizeBytes =
         Math.min(
             elapsedNanos <= maxGrowthNanos ? 2 * sizeBytes : sizeBytes,
@@ -46,5 +85,6 @@ public final class FeedPageSizer {
   public void recordFailure() {
     // mutation feed-page-shrinks: delete statement
     sizeBytes = Math.max(sizeBytes / SHRINK_DIVISOR, Math.min(sizeBytes, MIN_PAGE_BYTES));
+    readCount = Math.max(1, readCount / SHRINK_DIVISOR);
   }
 }

@@ -476,6 +476,103 @@ class FeedTest extends Scenario {
   }
 
   @Test
+  void intervalHasItsCommitsAndNeedsNoConfirmation() {
+    createFeed();
+    readPage();
+    List<Long> timestamps = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      timestamps.add(commit(HOME, add(HOME_KEY, 1), add(KEY, 1)));
+      cluster.advanceMillis(100);
+    }
+    request.setResolveOnly(true);
+    FeedPage poll = readPage();
+    assertThat(poll.getTransactionsList()).isEmpty();
+    assertThat(poll.getPosition()).isEqualTo(poll.getStartPosition());
+    assertThat(poll.getAvailableTimestamp()).isGreaterThanOrEqualTo(timestamps.getLast());
+    home.holdCommits();
+    startCommit(id, add(HOME_KEY, 1));
+
+    request
+        .setResolveOnly(false)
+        .setAfterTimestamp(timestamps.get(0))
+        .setMaxTimestamp(timestamps.get(2));
+    FeedPage page = readPage();
+
+    assertThat(page.getTransactionsList())
+        .extracting(FeedTransaction::getCommitTimestamp)
+        .isEqualTo(timestamps.subList(1, 3));
+    assertThat(page.getResolvedTimestamp()).isEqualTo(timestamps.get(2));
+    assertThat(page.getCaughtUp()).isFalse();
+    home.releaseCommits();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-interval-size",
+      rule = "A page with max_timestamp never exceeds its size_bytes.")
+  void intervalEndsBeforeAnOversizedTransaction() {
+    createFeed();
+    readPage();
+    long timestamp = commit(PARTICIPANT, put(KEY, ByteString.copyFrom(new byte[5_000]), ANY));
+    request.setSizeBytes(2_000).setMaxTimestamp(timestamp);
+
+    FeedPage page = readPage();
+
+    assertThat(page.getTransactionsList()).isEmpty();
+    assertThat(page.getResolvedTimestamp()).isLessThan(timestamp);
+    request.clearMaxTimestamp();
+    assertThat(readToEnd()).hasSize(1);
+  }
+
+  @Test
+  void intervalEndsBeforeAnUnresolvedIntent() {
+    createFeed();
+    readPage();
+    holdResolutions(PARTICIPANT);
+    long timestamp = commit(HOME, add(HOME_KEY, 1), add(KEY, 1));
+    request.setMaxTimestamp(Long.MAX_VALUE - 1);
+
+    FeedPage page = readPage();
+
+    assertThat(page.getTransactionsList()).isEmpty();
+    assertThat(page.getResolvedTimestamp()).isLessThan(timestamp);
+  }
+
+  @Test
+  void invalidIntervalIsRefused() {
+    createFeed();
+    request.setMaxTimestamp(1);
+    startPage().awaitRefusal(INVALID_ARGUMENT);
+    request.clearMaxTimestamp();
+    long timestamp = readPage().getResolvedTimestamp();
+
+    request.setAfterTimestamp(timestamp);
+    startPage().awaitRefusal(INVALID_ARGUMENT);
+    request.setMaxTimestamp(timestamp + 1).setResolveOnly(true);
+    startPage().awaitRefusal(INVALID_ARGUMENT);
+    request.clearResolveOnly().setAfterTimestamp(Long.MAX_VALUE - 2);
+    request.setMaxTimestamp(Long.MAX_VALUE - 1);
+    startPage().awaitRefusal(INVALID_ARGUMENT);
+    request.setMaxTimestamp(Long.MAX_VALUE);
+    startPage().awaitRefusal(LIMIT_EXCEEDED);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-interval-version",
+      rule = "A page offers intervals only once no node of release 0.8.0 remains.")
+  void onlyVersion2OffersIntervals() {
+    createFeed();
+    FeedPage page = readPage();
+    assertThat(page.getSuggestedSpan()).isPositive();
+    assertThat(page.getAvailableTimestamp()).isEqualTo(page.getResolvedTimestamp());
+
+    pageGateways = () -> cluster.addVersion1Gateway(OPTIONS);
+
+    assertThat(readPage().getSuggestedSpan()).isZero();
+  }
+
+  @Test
   @DetectsMutation(name = "feed-yield", rule = "A feed's page waits while a leader is congested.")
   void pageWaitsForACongestedLeaderButCommitsDoNot() {
     pageGateways = Suppliers.memoize(pageGateways::get);

@@ -221,6 +221,13 @@ public final class TestCluster {
     return nodes.getLast();
   }
 
+  /** Adds a node without replicas, whose map has cluster version 1. */
+  TestNode addVersion1Gateway(TransactionOptions options) {
+    ClusterMap.Builder oldMap = createMap().toBuilder();
+    oldMap.getVersionsBuilder().setActive(1);
+    return addNode(oldMap.build(), options);
+  }
+
   private static ClusterMap createMap() {
     var map = ClusterMap.newBuilder().setMetadata(createPlacement(SHARD_COUNT));
     map.getVersionsBuilder().setActive(ClusterVersionNumbers.VERSION_2);

@@ -55,11 +55,13 @@ public final class FeedRequests {
 
   /**
    * Any node can serve request. A read goes to a slot of its own part, and the parts of a feed go
-   * to consecutive slots, so that their pages are merged on different loops.
+   * to consecutive slots, so that their pages are merged on different loops. So are the intervals
+   * of one part.
    */
   public static int getSlot(Request request) {
     ReadFeedRequest read = request.getReadFeed();
-    int slot = Sharding.getSlot(read.getName()) / 2;
+    String suffix = read.getMaxTimestamp() == 0 ? "" : "/" + read.getMaxTimestamp();
+    int slot = Sharding.getSlot(read.getName() + suffix) / 2;
     if (FeedPosition.isSymbolic(read.getPosition())) {
       return slot;
     }
@@ -84,6 +86,7 @@ public final class FeedRequests {
       validateName(read.getName());
       checkLimit("part", toUnsignedLong(read.getPart()), Limits.MAX_FEED_PART_COUNT - 1);
       checkLimit("size_bytes", toUnsignedLong(read.getSizeBytes()), Limits.MAX_FEED_PAGE_BYTES);
+      validateInterval(read);
     } else if (request.hasAcknowledgeFeed()) {
       checkKnownFields("acknowledge_feed", request.getAcknowledgeFeed());
       validateName(request.getAcknowledgeFeed().getName());
@@ -93,6 +96,27 @@ public final class FeedRequests {
           "expected_durable_timestamp", request.getAcknowledgeFeed().getExpectedDurableTimestamp());
     } else {
       checkKnownFields("list_feeds", request.getListFeeds());
+    }
+  }
+
+  private static void validateInterval(ReadFeedRequest read) {
+    if (read.getAfterTimestamp() == 0 && read.getMaxTimestamp() == 0 && !read.getResolveOnly()) {
+      return;
+    }
+    RequestValidator.checkNotNegative("after_timestamp", read.getAfterTimestamp());
+    RequestValidator.checkNotNegative("max_timestamp", read.getMaxTimestamp());
+    checkLimit("max_timestamp", read.getMaxTimestamp(), Long.MAX_VALUE - 1);
+    if (read.getResolveOnly()
+        ? read.getAfterTimestamp() != 0 || read.getMaxTimestamp() != 0
+        : read.getAfterTimestamp() >= read.getMaxTimestamp()) {
+      throw createInvalid(
+          "after_timestamp is %d and max_timestamp is %d; expected a lower after_timestamp, or neither with resolve_only"
+              .formatted(read.getAfterTimestamp(), read.getMaxTimestamp()));
+    }
+    if (FeedPosition.isSymbolic(read.getPosition())
+        || FeedPosition.decodePosition(read.getPosition()).snapshot() != null) {
+      throw createInvalid(
+          "max_timestamp and resolve_only need the position of a page or transaction after the snapshot");
     }
   }
 

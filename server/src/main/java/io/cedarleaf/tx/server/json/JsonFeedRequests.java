@@ -14,7 +14,14 @@ final class JsonFeedRequests {
   private static final List<String> CREATE_FIELDS =
       List.of("max_lag_seconds", "part_count", "include_snapshot", "observed_timestamp");
   private static final List<String> READ_FIELDS =
-      List.of("position", "part", "size_bytes", "include_outcomes");
+      List.of(
+          "position",
+          "part",
+          "size_bytes",
+          "include_outcomes",
+          "after_timestamp",
+          "max_timestamp",
+          "resolve_only");
 
   private JsonFeedRequests() {}
 
@@ -69,6 +76,9 @@ final class JsonFeedRequests {
             case "part" -> read.setPart(reader.readCount(Limits.MAX_FEED_PART_COUNT - 1));
             case "size_bytes" -> read.setSizeBytes(reader.readCount(Limits.MAX_FEED_PAGE_BYTES));
             case "include_outcomes" -> read.setIncludeOutcomes(reader.readBoolean());
+            case "after_timestamp" -> read.setAfterTimestamp(reader.readLong());
+            case "max_timestamp" -> read.setMaxTimestamp(reader.readLong());
+            case "resolve_only" -> read.setResolveOnly(reader.readBoolean());
             default -> throw new IllegalStateException(name);
           }
         });

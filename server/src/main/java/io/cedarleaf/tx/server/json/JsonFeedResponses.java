@@ -47,6 +47,12 @@ public final class JsonFeedResponses {
     json.writeStringProperty("position", page.getPosition());
     writer.writeDecimal("resolved_timestamp", page.getResolvedTimestamp());
     json.writeBooleanProperty("caught_up", page.getCaughtUp());
+    if (page.getAvailableTimestamp() != 0) {
+      writer.writeDecimal("available_timestamp", page.getAvailableTimestamp());
+    }
+    if (page.getSuggestedSpan() != 0) {
+      writer.writeDecimal("suggested_span", page.getSuggestedSpan());
+    }
   }
 
   private void writeFeed(Feed feed) {

@@ -33,6 +33,8 @@ public final class RecentChanges implements ChangeCache {
   /** The rows of one timestamp are copied together, to order them by their IDs. */
   private static final int MAX_EQUAL_BYTES = 4 * ChangeRing.MAX_RECORD_BYTES;
 
+  private static final int BLOCK_ROW_COUNT = 256;
+
   private record Slot(long timestamp, long address) {}
 
   private final ChangeRing ring;
@@ -45,6 +47,9 @@ public final class RecentChanges implements ChangeCache {
 
   /** For each row, the highest timestamp of it and all earlier ones. */
   private long[] maxTimestamps = new long[INITIAL_ROW_COUNT];
+
+  /** The lowest timestamp in each block of rows, so that a search skips those above its range. */
+  private final long[] blockTimestamps = new long[2 * MAX_ROW_COUNT / BLOCK_ROW_COUNT];
 
   private long firstSequence;
   private long endSequence;
@@ -87,6 +92,11 @@ public final class RecentChanges implements ChangeCache {
       timestamps = doubleArray(timestamps);
     }
     maxTimestamp = Math.max(maxTimestamp, timestamp);
+    int blockIndex = getBlockIndex(endSequence);
+    blockTimestamps[blockIndex] =
+        endSequence % BLOCK_ROW_COUNT == 0
+            ? timestamp
+            : Math.min(blockTimestamps[blockIndex], timestamp);
     int index = getIndex(endSequence++);
     timestamps[index] = timestamp;
     addresses[index] = address;
@@ -103,6 +113,12 @@ public final class RecentChanges implements ChangeCache {
     List<Slot> slots = new ArrayList<>();
     long nextTimestamp = Long.MAX_VALUE;
     for (long sequence = findFirstSequence(start); sequence < endSequence; sequence++) {
+      long blockTimestamp = blockTimestamps[getBlockIndex(sequence)];
+      if (blockTimestamp > Math.max(endTimestamp, start.getCommitTimestamp())) {
+        nextTimestamp = Math.min(nextTimestamp, blockTimestamp);
+        sequence |= BLOCK_ROW_COUNT - 1;
+        continue;
+      }
       long timestamp = timestamps[getIndex(sequence)];
       if (timestamp < start.getCommitTimestamp()) {
         continue;
@@ -182,6 +198,10 @@ public final class RecentChanges implements ChangeCache {
   /** Repeating the content keeps each element at its sequence number modulo the length. */
   private static long[] doubleArray(long[] array) {
     return Longs.concat(array, array);
+  }
+
+  private int getBlockIndex(long sequence) {
+    return (int) (sequence / BLOCK_ROW_COUNT % blockTimestamps.length);
   }
 
   private int getIndex(long sequence) {

@@ -513,7 +513,7 @@ final class VersionedStore implements ReplicaStore {
         .addLoad(
             isAwaited,
             view -> new ChangeReader(keys, view).readRows(start, maxTimestamp, sizeBytes),
-            () -> trackLoad(callback));
+            () -> trackLoad(rows -> rows.ifPresent(callback)));
   }
 
   @Override

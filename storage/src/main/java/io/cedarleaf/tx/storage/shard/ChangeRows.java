@@ -17,6 +17,10 @@ public record ChangeRows(List<Row> rows, @Nullable EntryPosition next) {
   /** A row's content begins with the size of the values that it omits, as a big-endian number. */
   public static final int VALUE_SIZE_BYTES = Integer.BYTES;
 
+  public long measureContentBytes() {
+    return rows.stream().mapToLong(row -> row.content.size()).sum();
+  }
+
   /** What one transaction changed on one shard. */
   public record Row(EntryPosition position, ByteString content) {}
 

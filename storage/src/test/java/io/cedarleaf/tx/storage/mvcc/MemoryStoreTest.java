@@ -128,15 +128,19 @@ class MemoryStoreTest extends StoreContractTest {
   @Test
   @DetectsMutation(
       name = "feed-serial-rows",
-      rule = "A loop holds the change rows of one load at a time before they are charged.")
+      rule = "A loop holds the change rows of one task at a time before they are charged.")
+  @DetectsMutation(
+      name = "feed-task-bytes",
+      rule = "A task starts no further load of change rows after a large result.")
   void loadsChangeRowsOnlyAfterThePreviousCallback() {
-    putChangeRow(SECOND);
+    var largeRow = new UnsafeBuffer(new byte[1 << 20]);
+    store.putChangeRow(SECOND, -1, SECOND, largeRow, largeRow.capacity());
     List<Integer> rowCounts = new ArrayList<>();
     for (boolean isAwaited : List.of(true, true, false, true)) {
       store.loadChangeRows(
           EntryPositions.START,
           Long.MAX_VALUE,
-          /* sizeBytes= */ 1 << 20,
+          /* sizeBytes= */ 2 << 20,
           () -> isAwaited,
           page -> {
             rowCounts.add(page.rows().size());
@@ -146,6 +150,26 @@ class MemoryStoreTest extends StoreContractTest {
     environment.runUntilIdle();
 
     assertThat(rowCounts).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void waitingLoadsOfSmallChangeRowsShareOneTask() {
+    putChangeRow(SECOND);
+    List<Integer> rowCounts = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      store.loadChangeRows(
+          EntryPositions.START,
+          Long.MAX_VALUE,
+          /* sizeBytes= */ 1 << 20,
+          () -> true,
+          page -> {
+            rowCounts.add(page.rows().size());
+            putChangeRow(SECOND + rowCounts.size());
+          });
+    }
+    environment.runUntilIdle();
+
+    assertThat(rowCounts).containsExactly(1, 2, 2, 2);
   }
 
   @Test

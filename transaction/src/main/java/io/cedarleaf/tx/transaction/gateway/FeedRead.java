@@ -4,6 +4,7 @@ import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.FeedPosition.SnapshotCursor;
@@ -27,6 +28,8 @@ import io.cedarleaf.tx.transaction.proto.FeedCall;
 import io.cedarleaf.tx.transaction.proto.FeedRange;
 import io.cedarleaf.tx.transaction.proto.FeedRecord;
 import io.cedarleaf.tx.transaction.proto.FeedReply;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,7 +37,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * Reads one page of a change feed. It asks the shards for their resolved timestamps, loads their
- * changes up to the lowest, and merges them up to the first position that any has left out.
+ * changes up to the lowest, and merges them up to the first position that any has left out. A read
+ * with max_timestamp omits the first step, and one with resolve_only the others.
  */
 final class FeedRead {
   /** What all shards may return together, besides one transaction of any size. */
@@ -49,6 +53,12 @@ final class FeedRead {
   /** An emptier page that has caught up says too little about the rate of changes. */
   private static final double MIN_SAMPLE_FILL = 0.1;
 
+  /** A read with max_timestamp has room for a burst, since its remainder costs another read. */
+  private static final double TARGET_INTERVAL_FILL = 0.5;
+
+  /** A few large transactions must not shrink the intervals until most of them are empty. */
+  private static final long MIN_SUGGESTED_SPAN = Timestamps.toInterval(Duration.ofMillis(1));
+
   private final FeedGateway gateway;
   private final ClientRequest client;
   private final ReadFeedRequest request;
@@ -62,6 +72,9 @@ final class FeedRead {
   private PageHint hint = PageHint.NONE;
   private boolean reusesResolvedTimestamp;
   private int loadCount;
+
+  /** Of the transactions in page, with their values decompressed. */
+  private long sizeBytes;
 
   FeedRead(FeedGateway gateway, ClientRequest client) {
     this.gateway = gateway;
@@ -83,7 +96,27 @@ final class FeedRead {
       throw createInvalid(
           "part is %d, but position is from part %d".formatted(request.getPart(), position.part()));
     }
-    readFrom(position);
+    if (hasMaxTimestamp()) {
+      readInterval(position);
+    } else {
+      readFrom(position);
+    }
+  }
+
+  private boolean hasMaxTimestamp() {
+    return request.getMaxTimestamp() != 0;
+  }
+
+  /** Each shard ends its reply at its own resolved timestamp, so any max_timestamp is safe. */
+  private void readInterval(FeedPosition position) {
+    FeedPosition start =
+        position.withNext(
+            EntryPositions.selectLater(
+                position.next(), FeedPosition.createBoundAbove(request.getAfterTimestamp())));
+    page.setStartPosition(formatPosition(start));
+    resolvedTimestamp = request.getMaxTimestamp();
+    changedShards.addAll(listShards(start));
+    loadChanges(start, start);
   }
 
   private FeedPosition resolveSymbolicPosition(List<FeedReply> replies) {
@@ -116,11 +149,12 @@ final class FeedRead {
     List<Integer> shards = listShards(position);
     hint = gateway.getPageHint(getFeedPart(position));
     // Each shard ends its reply at its own resolved timestamp, so any earlier answer is safe.
-    reusesResolvedTimestamp = estimatePageEnd(position) < hint.resolvedTimestamp();
+    reusesResolvedTimestamp =
+        !request.getResolveOnly() && estimatePageEnd(position) < hint.resolvedTimestamp();
     if (reusesResolvedTimestamp) {
       resolvedTimestamp = hint.resolvedTimestamp();
       changedShards.addAll(shards);
-      loadChanges(position);
+      loadChanges(position, position);
       return;
     }
     resolveShards(
@@ -136,7 +170,12 @@ final class FeedRead {
               changedShards.add(shards.get(index));
             }
           }
-          loadChanges(position);
+          if (request.getResolveOnly()) {
+            page.setAvailableTimestamp(resolvedTimestamp);
+            finishPage(position);
+          } else {
+            loadChanges(position, position);
+          }
         });
   }
 
@@ -145,22 +184,68 @@ final class FeedRead {
         client, shards, createCall().setResolve(Empty.getDefaultInstance()), callback);
   }
 
-  private void loadChanges(FeedPosition position) {
+  /** No transaction of the part is between the page's start and position. */
+  private void loadChanges(FeedPosition start, FeedPosition position) {
     loadCount++;
     FeedRange.Builder range =
         createRange(position)
             .setMaxTimestamp(Math.min(resolvedTimestamp, estimatePageEnd(position)))
-            .setSizeBytes(Math.min(pageBytes, MAX_LOAD_BYTES / Math.max(1, changedShards.size())))
+            .setSizeBytes(getShardBytes())
             .setIncludeOutcomes(request.getIncludeOutcomes());
     gateway.callShards(
         client,
         changedShards,
         createCall().setReadChanges(range),
-        replies -> mergeChanges(position, replies));
+        replies -> finishLoad(start, position, replies));
   }
 
-  private void mergeChanges(FeedPosition position, List<FeedReply> replies) {
+  private int getShardBytes() {
+    return Math.min(pageBytes, MAX_LOAD_BYTES / Math.max(1, changedShards.size()));
+  }
+
+  private void finishLoad(FeedPosition start, FeedPosition position, List<FeedReply> replies) {
+    if (hasMaxTimestamp()) {
+      FeedGateway.checkNotInFuture(position, FeedGateway.findOracleTimestamp(replies));
+    }
     EntryPosition resolvedEnd = FeedPosition.createBoundAbove(resolvedTimestamp);
+    EntryPosition end = mergeChanges(position, resolvedEnd, replies);
+    boolean isComplete =
+        end.equals(resolvedEnd) || EntryPositions.ORDER.compare(resolvedEnd, position.next()) <= 0;
+    page.setCaughtUp(isComplete && !reusesResolvedTimestamp && !hasMaxTimestamp());
+    // A shard's oldest intent can be below a position that an earlier leader has resolved.
+    FeedPosition next = position.withNext(EntryPositions.selectLater(end, position.next()));
+    if (sizeBytes == 0 && !isComplete && loadCount < MAX_LOAD_COUNT) {
+      client.releaseResult();
+      loadChanges(start, next);
+      return;
+    }
+    if (!hasMaxTimestamp()) {
+      long span = next.getResolvedTimestamp() - position.getResolvedTimestamp() + 1;
+      gateway.setPageHint(
+          getFeedPart(position), new PageHint(estimateSpan(span), resolvedTimestamp));
+    }
+    // These fields permit max_timestamp and resolve_only, which release 0.8.0 refuses.
+    // mutation feed-interval-version: replace condition with `true`
+    if (gateway.context.map.getVersions().getActive() >= ClusterVersionNumbers.VERSION_2) {
+      page.setAvailableTimestamp(hasMaxTimestamp() ? 0 : resolvedTimestamp)
+          .setSuggestedSpan(
+              suggestSpan(next.getResolvedTimestamp() - start.getResolvedTimestamp(), replies));
+    }
+    finishPage(next);
+  }
+
+  /** The page's size or the share of one shard limits the span, whichever is fuller. */
+  private long suggestSpan(long span, List<FeedReply> replies) {
+    int maxReplyBytes = replies.stream().mapToInt(FeedReply::getSerializedSize).max().orElse(0);
+    double fill =
+        Math.max((double) sizeBytes / pageBytes, (double) maxReplyBytes / getShardBytes());
+    return Math.max(
+        MIN_SUGGESTED_SPAN, (long) (span * Math.min(MAX_SPAN_GROWTH, TARGET_INTERVAL_FILL / fill)));
+  }
+
+  /** Adds the transactions of replies to page, and returns the position that follows them. */
+  private EntryPosition mergeChanges(
+      FeedPosition position, EntryPosition resolvedEnd, List<FeedReply> replies) {
     EntryPosition end = resolvedEnd;
     List<FeedTransaction> parts = new ArrayList<>();
     for (FeedReply reply : replies) {
@@ -170,13 +255,11 @@ final class FeedRead {
     }
     // Each reply is in order already, so this only merges them.
     parts.sort(FeedRead::compareTransactions);
-    long sizeBytes = 0;
     for (int index = 0; index < parts.size(); ) {
       FeedTransaction first = parts.get(index);
       EntryPosition start = FeedPosition.createBoundAt(first);
       if (sizeBytes >= pageBytes || EntryPositions.ORDER.compare(start, end) >= 0) {
-        end = EntryPositions.selectEarlier(end, start);
-        break;
+        return EntryPositions.selectEarlier(end, start);
       }
       FeedTransaction.Builder merged = first.toBuilder();
       while (++index < parts.size() && compareTransactions(first, parts.get(index)) == 0) {
@@ -186,28 +269,20 @@ final class FeedRead {
           merged
               .setPosition(formatPosition(position.withNext(FeedPosition.createBoundAfter(first))))
               .build();
+      long transactionBytes =
+          transaction.getSerializedSize() + MessageValues.measureExpansion(transaction);
+      // mutation feed-interval-size: replace condition with `false`
+      if (hasMaxTimestamp() && sizeBytes + transactionBytes > pageBytes) {
+        return start;
+      }
       page.addTransactions(transaction);
-      sizeBytes += transaction.getSerializedSize() + MessageValues.measureExpansion(transaction);
+      sizeBytes += transactionBytes;
     }
-    page.setCaughtUp(
-        !reusesResolvedTimestamp
-            && (end.equals(resolvedEnd)
-                || EntryPositions.ORDER.compare(resolvedEnd, position.next()) <= 0));
-    // A shard's oldest intent can be below a position that an earlier leader has resolved.
-    FeedPosition next = position.withNext(EntryPositions.selectLater(end, position.next()));
-    if (sizeBytes == 0 && !page.getCaughtUp() && loadCount < MAX_LOAD_COUNT) {
-      client.releaseResult();
-      loadChanges(next);
-      return;
-    }
-    long span = next.getResolvedTimestamp() - position.getResolvedTimestamp() + 1;
-    gateway.setPageHint(
-        getFeedPart(position), new PageHint(estimateSpan(span, sizeBytes), resolvedTimestamp));
-    finishPage(next);
+    return end;
   }
 
   /** Returns the next spanPerByte, after a page of sizeBytes that has covered span. */
-  private double estimateSpan(long span, long sizeBytes) {
+  private double estimateSpan(long span) {
     if (!page.getCaughtUp()) {
       return span * Math.min(MAX_SPAN_GROWTH / pageBytes, TARGET_FILL / sizeBytes);
     }

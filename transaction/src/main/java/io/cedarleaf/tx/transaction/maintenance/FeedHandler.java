@@ -254,7 +254,7 @@ public final class FeedHandler {
               Objects.requireNonNullElse(rows.next(), resolvedEnd), resolvedEnd);
       FeedRange range = call.getReadChanges();
       MemoryReservation reservation = leadership.reservations.createReservation(Use.FEED_ROWS);
-      long rowBytes = rows.rows().stream().mapToLong(row -> row.content().size()).sum();
+      long rowBytes = rows.measureContentBytes();
       boolean isLarge = rowBytes > Math.max(range.getSizeBytes(), ResultPacer.MIN_RESULT_BYTES);
       // mutation size-feed-rows: replace condition with `false`
       if (isLarge && !reservation.tryResize(rowBytes)) {

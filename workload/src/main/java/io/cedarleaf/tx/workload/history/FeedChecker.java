@@ -133,6 +133,17 @@ final class FeedChecker {
     outcomeEnds.forEach(this::checkAbortsPresent);
   }
 
+  private static boolean hasRequestedStart(ReadFeedRequest request, FeedPage page) {
+    if (request.getPosition().isEmpty()) {
+      return true;
+    }
+    var position = FeedPosition.decodePosition(request.getPosition());
+    return request.getAfterTimestamp() > position.getResolvedTimestamp()
+        ? FeedPosition.decodePosition(page.getStartPosition())
+            .equals(position.withNext(FeedPosition.createBoundAbove(request.getAfterTimestamp())))
+        : request.getPosition().equals(page.getStartPosition());
+  }
+
   private void checkPage(Call call, long startTimestamp) {
     ReadFeedRequest request = call.request().getReadFeed();
     FeedPage page = call.response().getFeedPage();
@@ -140,7 +151,7 @@ final class FeedChecker {
     var end = FeedPosition.decodePosition(page.getPosition());
     var part = new Part(request.getName(), start.part());
     boolean isSnapshot = start.snapshot() != null;
-    if ((!request.getPosition().isEmpty() && !request.getPosition().equals(page.getStartPosition()))
+    if (!hasRequestedStart(request, page)
         || start.getResolvedTimestamp() < startTimestamp
         || EntryPositions.ORDER.compare(start.next(), end.next()) > 0
         || page.getResolvedTimestamp() != (end.snapshot() == null ? end.getResolvedTimestamp() : 0)

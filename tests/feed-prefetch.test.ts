@@ -1,0 +1,111 @@
+// The consumer's reads ahead, against a model of a feed whose every request takes 200 ms.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { FeedPageSizer } from "../clients/typescript/src/feed-page-sizer.js";
+import { FeedPrefetcher, type PageRequest } from "../clients/typescript/src/feed-prefetcher.js";
+import type { FeedPage } from "../clients/typescript/src/index.js";
+import { enableVirtualTime } from "./virtual-time.js";
+
+const LATENCY_MILLIS = 200;
+const PAGE_BYTES = 1000;
+
+/** A commit's timestamp is its time in microseconds. */
+interface Commit {
+  timestamp: number;
+  sizeBytes: number;
+}
+
+/** Returns a commit of 10 bytes for each millisecond, so a page has room for 100 ms. */
+const createCommits = (count: number): Commit[] =>
+  Array.from({ length: count }, (_, index) => ({ timestamp: 1000 * (index + 1), sizeBytes: 10 }));
+
+function createPage(commits: Commit[], request: PageRequest, nowTimestamp: number): FeedPage {
+  const start = Math.max(
+    Number(request.position?.slice(4) ?? 0),
+    Number(request.after_timestamp ?? 0),
+  );
+  let end = request.resolve_only ? start : Number(request.max_timestamp ?? nowTimestamp);
+  let sizeBytes = 0;
+  const transactions = [];
+  for (const { timestamp, ...commit } of commits) {
+    if (timestamp <= start || timestamp > end) continue;
+    if (sizeBytes + (request.max_timestamp ? commit.sizeBytes : 0) > request.size_bytes) {
+      end = timestamp - 1;
+      break;
+    }
+    sizeBytes += commit.sizeBytes;
+    const commit_timestamp = String(timestamp);
+    transactions.push({ transaction_id: "", commit_timestamp, changes: [], position: "" });
+  }
+  const growth = Math.min(4, request.size_bytes / 2 / sizeBytes);
+  return {
+    start_position: `0101${start}`,
+    records: [],
+    lost_keys: [],
+    transactions,
+    position: `0101${end}`,
+    resolved_timestamp: String(end),
+    caught_up: !request.max_timestamp && end === nowTimestamp,
+    available_timestamp: String(nowTimestamp),
+    suggested_span: String(Math.max(1000, Math.floor((end - start) * growth))),
+  };
+}
+
+/** Returns the lag of each commit in milliseconds, after checking that each has arrived once. */
+async function consumeCommits(
+  context: TestContext,
+  commits: Commit[],
+  { startMillis = 0, failureInterval = Infinity } = {},
+): Promise<number[]> {
+  const advanceTime = enableVirtualTime(context);
+  let requestCount = 0;
+  const prefetcher = new FeedPrefetcher(
+    async (request) => {
+      const page = createPage(commits, request, 1000 * performance.now());
+      const fails = ++requestCount % failureInterval === 0;
+      await sleep(LATENCY_MILLIS - (requestCount % 7) * 10);
+      if (fails) throw new Error("UNAVAILABLE");
+      return page;
+    },
+    new FeedPageSizer(PAGE_BYTES, 10_000),
+  );
+  const timestamps: number[] = [];
+  const lags: number[] = [];
+  void (async () => {
+    await sleep(startMillis);
+    while (timestamps.length < commits.length) {
+      const page = await prefetcher.readPage().catch(() => undefined);
+      for (const { commit_timestamp } of page?.transactions ?? []) {
+        timestamps.push(Number(commit_timestamp));
+        lags.push(performance.now() - Number(commit_timestamp) / 1000);
+      }
+    }
+  })();
+  while (timestamps.length < commits.length && performance.now() < 60_000) await advanceTime();
+  assert.deepEqual(
+    timestamps,
+    commits.map(({ timestamp }) => timestamp),
+  );
+  return lags;
+}
+
+test("a consumer keeps up with two pages per round trip", async (context) => {
+  const lags = await consumeCommits(context, createCommits(8000));
+  assert.ok(Math.max(...lags.slice(2000)) < 3 * LATENCY_MILLIS + 100);
+});
+
+test("a consumer catches up at three times the write rate", async (context) => {
+  await consumeCommits(context, createCommits(12_000), { startMillis: 12_000 });
+  assert.ok(performance.now() < 16_000);
+});
+
+test("each commit arrives once after bursts, oversized commits and failures", async (context) => {
+  const commits = createCommits(3000)
+    .filter((_, index) => index % 1000 < 700)
+    .map(({ timestamp }, index) => ({
+      timestamp,
+      sizeBytes: index % 450 === 449 ? 2 * PAGE_BYTES : index % 200 < 30 ? 50 : 5,
+    }));
+  await consumeCommits(context, commits, { startMillis: 2000, failureInterval: 41 });
+});

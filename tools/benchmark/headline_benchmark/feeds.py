@@ -35,7 +35,6 @@ from .phase import Phase, measure_phase, summarize_phase
 CEDARTX = CHECKOUT / "bin/cedartx"
 ORIGIN_UNIX_SECONDS = 1_735_689_600
 TIMESTAMP_UNITS_PER_SECOND = 4096 * 1_000_000
-CONSUMER_COUNT = 4
 FULL_BACKUP_TIMEOUT_SECONDS = 45
 STANDBY_PORT_OFFSET = 200
 SAMPLE_LINE_INTERVAL = 100
@@ -65,7 +64,9 @@ class FeedBenchmark(Benchmark):
         self.data_root = self.nodes[0].data_directory.parent
         self.archive = self.data_root / "archive"
         self.phases: list[Phase] = []
-        self.clock_offsets: list[float] = []
+        self.generator_clock_offset = read_clock_offset()
+        # For each phase, how far the wall clock had stepped at its start and at its end.
+        self.clock_steps: list[tuple[float, float]] = []
         self.min_available_gib = read_available_gib()
         # The time of a commit, and the time at which a consumer or the archive had it.
         self.deliveries: list[tuple[float, float]] = []
@@ -82,17 +83,21 @@ class FeedBenchmark(Benchmark):
         return process
 
     def start_generator(self) -> subprocess.Popen[bytes]:
-        self.clock_offsets.append(read_clock_offset())
+        self.generator_clock_offset = read_clock_offset()
         return super().start_generator()
 
+    def read_clock_step(self) -> float:
+        """The generator's timeline continues from its start on the monotonic clock."""
+        return read_clock_offset() - self.generator_clock_offset
+
     def add_phase(self, name: str, generator_process_id: int, delay_seconds: int) -> None:
-        self.clock_offsets.append(read_clock_offset())
+        start_step = self.read_clock_step()
         start_time = int(time.time()) + delay_seconds
         end_time = start_time + self.arguments.phase_seconds
         self.phases.append(
             measure_phase(name, self.nodes, generator_process_id, start_time, end_time)
         )
-        self.clock_offsets.append(read_clock_offset())
+        self.clock_steps.append((start_step, self.read_clock_step()))
         self.min_available_gib = min(self.min_available_gib, read_available_gib())
 
     def sample_consumer(self, consumer: subprocess.Popen[bytes]) -> None:
@@ -118,9 +123,10 @@ class FeedBenchmark(Benchmark):
     def measure_feeds(self, generator_process_id: int) -> None:
         endpoints, delay_seconds = self.endpoints_option, self.arguments.settle_seconds
         self.add_phase("no_feed", generator_process_id, self.arguments.warm_up_seconds)
-        self.run_cedartx("feed", "create", "search", f"--parts={CONSUMER_COUNT}", endpoints)
+        part_count = self.arguments.parts
+        self.run_cedartx("feed", "create", "search", f"--parts={part_count}", endpoints)
         options = ["feed", "read", "search", "--follow", "--acknowledge", endpoints]
-        consumers = [self.start_cedartx(*options, f"--part={n}") for n in range(CONSUMER_COUNT)]
+        consumers = [self.start_cedartx(*options, f"--part={n}") for n in range(part_count)]
         for consumer in consumers:
             threading.Thread(target=self.sample_consumer, args=[consumer], daemon=True).start()
         self.add_phase("consumers", generator_process_id, delay_seconds)
@@ -183,18 +189,20 @@ class FeedBenchmark(Benchmark):
 
     def print_phases(self) -> None:
         time.sleep(MARGIN_SECONDS)
-        # The generator's timeline does not follow a step of the wall clock, but the phases do.
-        step_seconds = max(self.clock_offsets) - min(self.clock_offsets)
         print(
-            f"machine: clock_step_s={step_seconds:.1f} available_gib={self.min_available_gib:.0f}"
-            f" void={step_seconds > MAX_CLOCK_STEP_SECONDS}"
+            f"machine: clock_step_s={self.read_clock_step():.1f}"
+            f" available_gib={self.min_available_gib:.0f}"
         )
-        for phase in self.phases:
-            self.print_phase(phase)
+        for phase, (start_step, end_step) in zip(self.phases, self.clock_steps, strict=True):
+            if abs(end_step - start_step) > MAX_CLOCK_STEP_SECONDS:
+                print(f"{phase.name}: void, the wall clock stepped by {end_step - start_step:.1f} s")
+            else:
+                self.print_phase(phase, round(start_step))
         sys.stdout.flush()
 
-    def print_phase(self, phase: Phase) -> None:
-        window = f"--window={phase.name}={phase.start_time}-{phase.end_time}"
+    def print_phase(self, phase: Phase, step_seconds: int) -> None:
+        start_time, end_time = phase.start_time - step_seconds, phase.end_time - step_seconds
+        window = f"--window={phase.name}={start_time}-{end_time}"
         report, *seconds = self.run_command("report", self.timeline_file, "--seconds", window)[
             "windows"
         ]
@@ -231,6 +239,7 @@ class FeedBenchmark(Benchmark):
 def main() -> None:
     parser = create_parser("tools/benchmark/feeds", __doc__)
     add = parser.add_argument
+    add("--parts", type=int, default=1, help="of the feed, with one consumer each")
     add("--standby", action="store_true", help="measure a standby instead")
     add("--standby-cores", type=int, default=3, help="of the generator's, for each standby node")
     add("--settle-seconds", type=int, default=70, help="before each later phase")

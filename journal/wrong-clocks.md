@@ -12,7 +12,7 @@ Since [timestamps include downtime](timestamps-after-downtime.md), a wall clock 
 | The median of the first quorum | Two replies have no median. One of them may be wrong in either direction |
 | The leader polls, and keeps an interval | Chosen. With all replies it is the median. With two of three it is their span, and a clock inside it stays on the monotonic rate |
 
-The poll is an ordinary timestamp request, whose reply already had the host clock. So it works with nodes of 0.8.0.
+The poll is an ordinary timestamp request, whose reply already had the host clock. So it works with nodes of 0.8.0. From cluster version 2 on, a call of its own also returns the plain wall clock, which the dates follow ([W631](bugs/W631-at-after-forward-correction.md)).
 
 ## What a jump may do
 

@@ -128,6 +128,26 @@ test("each change is in exactly one part", async () => {
   await client.feeds.delete("parts");
 });
 
+test("create and consume read options that are getters", async () => {
+  class Options {
+    get partCount() {
+      return 2;
+    }
+  }
+  class ReadOptions {
+    get part() {
+      return 2;
+    }
+  }
+  await client.feeds.create("getters", new Options());
+
+  await assert.rejects(
+    client.feeds.consume("getters", new ReadOptions()).next(),
+    /part is 2; expected 0 to 1/,
+  );
+  await client.feeds.delete("getters");
+});
+
 test("a deletion without a reply has an unknown outcome, and its late copy spares the next feed", async () => {
   const lateSends: (() => Promise<Response>)[] = [];
   const { feeds } = createClient({

@@ -252,6 +252,24 @@ test("deleteRange reads a Proxy, and refuses a misspelled getter", async () => {
   }, /prefx is an unknown option/);
 });
 
+test("a scan in a transaction reads options that are getters", async () => {
+  const { partition } = createKey();
+  await commit(...["draft", "final"].map((item) => ({ op: "add", partition, item, delta: 1 })));
+  class DraftRange {
+    readonly #prefix = "draft";
+    get prefix() {
+      return this.#prefix;
+    }
+  }
+
+  const records = await client.begin().scan(partition, new DraftRange());
+
+  assert.deepEqual(
+    records.map((record) => record.item),
+    ["draft"],
+  );
+});
+
 test("deleteRange takes no getter, Promise, RegExp or Map for the empty range", async () => {
   const { partition } = createKey();
   await commit(...["draft", "final"].map((item) => ({ op: "add", partition, item, delta: 1 })));

@@ -1,4 +1,4 @@
-# L632: `import` omits live values while timestamps are ahead (open)
+# L632: `import` omits live values while timestamps are ahead
 
 **Found by** an independent tester, a model, as a variant of [L303](L303-start-with-future-clocks.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** `ImportClock` compares `expires_at` with the cluster's timestamp, which is ahead of the true time until it has lost the error at 10%. By the same computation, a longer TTL is shortened by that lead.
 
-**Not fixed.** Subtracting the lead is right for a file from before the jump, or from another cluster. It would revive the expired values of a file that this cluster exported after the jump. Left to try: let `export` record the lead, and give `import` the cluster's lead without a maintenance request.
+**Fix.** `import` compares with the cluster's date: its timestamp minus the lead. It takes the clock history from a shard's description, which the write right now permits. A rerun accepts both the line's own `expires_at` and the one that an import stores.
 
-**Test.** `ImportClockTest`, an expected failure.
+**Cost.** A file does not say whether its timestamps were ahead. If they were, its values now expire late by that lead, and one that expired within the lead is imported. That is the safe side, as in a restore ([P633](P633-restored-values-expire-late.md)), and the same fix is left to try for both: record the history with the data.
+
+**Test.** `ImportClockTest`.

@@ -11,6 +11,6 @@
 
 **Fix.** It reads getters and inherited properties, and refuses built-in objects, which have no named fields.
 
-**Left.** `scan` in a transaction and `feeds` copy their options first, so they still ignore getters.
+`scan` in a transaction, `feeds.create` and `feeds.consume` copied their options before that call, and so lost the getters too. They now call it first.
 
-**Tests.** `tests/steps.test.ts` and `tests/cluster-id.test.ts`.
+**Tests.** `tests/steps.test.ts`, `tests/cluster-id.test.ts` and `tests/feed.test.ts`.

@@ -73,9 +73,10 @@ export class FeedClient {
    */
   async *consume(
     name: string,
-    { acknowledge = true, ...options }: FeedReadOptions & { acknowledge?: boolean } = {},
+    options: FeedReadOptions & { acknowledge?: boolean } = {},
   ): AsyncGenerator<FeedPage, never> {
-    const fields: FeedReadOptions & { size_bytes?: number } = normalizeOptions(options);
+    const { acknowledge = true, ...fields }: typeof options & { size_bytes?: number } =
+      normalizeOptions(options);
     const prefetcher = new FeedPrefetcher(
       (request) => this.#post(name, "read", { ...fields, ...request }),
       new FeedPageSizer(fields.size_bytes ?? 0, this.#dispatcher.timeoutMillis),
@@ -108,8 +109,9 @@ export class FeedClient {
 
   /** With the timestamp, no send that a paused node holds back can undo a later call. */
   async #changeFeed(name: string, action: string, options: object): Promise<FeedList> {
+    const fields = normalizeOptions(options);
     const { timestamp } = await this.#fetchList();
-    return this.#post(name, action, { ...options, observed_timestamp: timestamp });
+    return this.#post(name, action, { ...fields, observed_timestamp: timestamp });
   }
 
   async #post<Reply>(name: string, action: string, body: object): Promise<Reply> {

@@ -140,13 +140,13 @@ export class Transaction {
       limit,
       keys_only,
       ...options
-    } = normalizeOptions<TransactionScanOptions & { keys_only?: boolean }>(
-      {
-        ...(typeof prefixOrOptions === "object" ? prefixOrOptions : { prefix: prefixOrOptions }),
-        ...moreOptions,
-      },
-      SCAN_OPTIONS,
-    );
+    }: TransactionScanOptions & { keys_only?: boolean } = {
+      ...normalizeOptions(
+        typeof prefixOrOptions === "object" ? prefixOrOptions : { prefix: prefixOrOptions },
+        SCAN_OPTIONS,
+      ),
+      ...normalizeOptions(moreOptions, SCAN_OPTIONS),
+    };
     if (limit !== undefined) checkPositiveInteger("limit", limit);
     const { prefix = "", start, end, reverse } = options;
     const stepCount = this.#buffer.steps.length;

@@ -322,7 +322,7 @@ final class ShardLeader {
       case FEED -> feedHandler.handleCall(call.getFeed(), responder);
       case SPLIT -> splitTarget.handleCall(call.getSplit(), responder);
       case PROBE -> responder.sendDone();
-      case GET_CLOCK_REPORT, BODY_NOT_SET ->
+      case GET_CLOCK_REPORT, GET_HOST_CLOCKS, BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());
     }
   }

@@ -38,6 +38,8 @@ import io.cedarleaf.tx.transaction.timestamp.TimestampDates;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lifetimes and dates when the timestamps jump, or when the oracle is unreachable. */
 class ClockJumpTest extends Scenario {
@@ -144,8 +146,7 @@ class ClockJumpTest extends Scenario {
       rule = "A restarted oracle issues no timestamp before it has added the downtime.")
   void firstTimestampWaitsForHostClocks() {
     long before = takeSnapshot();
-    Filter poll =
-        network.hold(isCall(GET_TIMESTAMP, ORACLE).and(TestNetwork.isFrom(oracle.replicas.get(1))));
+    Filter poll = network.hold(isCall(Call.BodyCase.GET_HOST_CLOCKS, ORACLE));
     restartOracle(JUMP);
     PendingResponse read = startRead(HOME_KEY, KEY);
     poll.release();
@@ -288,25 +289,33 @@ class ClockJumpTest extends Scenario {
     assertThat(TimestampDates.findTimestamp(history, date)).isEqualTo(date);
   }
 
-  @Test
-  void datesAreUncertainIfSlowClocksAreCorrectedInThreeSteps() {
-    cluster.stepWallClock(JUMP.negated());
-    cluster.advanceMillis(60_000);
-    long wrongDate = getDate() + Timestamps.toInterval(JUMP);
-    cluster.advanceMillis(60_000);
-    for (int count = 0; count < 3; count++) {
-      cluster.stepWallClock(JUMP.dividedBy(3));
-      cluster.advanceMillis(5_000);
+  @ParameterizedTest
+  @CsvSource({"1, 3, false", "1, 3, true", "2, 1, false", "1, 100, false", "100, 1, false"})
+  void datesAreUncertainIfSlowClocksAreCorrected(
+      int backwardStepCount, int forwardStepCount, boolean restartsOracle) {
+    Duration error = Duration.ofMinutes(10);
+    for (int count = 0; count < backwardStepCount; count++) {
+      cluster.stepWallClock(error.dividedBy(-backwardStepCount));
+      cluster.advanceMillis(2_000);
     }
+    // Longer than the error, so that no single step skips or repeats wrongDate.
+    cluster.advanceMillis(60_000);
+    long wrongDate = getDate() + Timestamps.toInterval(error);
+    cluster.advanceMillis(1_800_000, LONG_TICK_NANOS);
+    long lastWrongDate = getDate() + Timestamps.toInterval(error);
+    for (int count = 0; count < forwardStepCount; count++) {
+      if (restartsOracle) {
+        restartOracle(error.dividedBy(forwardStepCount));
+      } else {
+        cluster.stepWallClock(error.dividedBy(forwardStepCount));
+        cluster.advanceMillis(2_000);
+      }
+    }
+    cluster.advanceMillis(5_000);
 
-    ClockHistory history = getHistory();
-    KnownBug.expectFailure(
-        "W670",
-        "the uncertainty of the date",
-        () ->
-            assertThat(TimestampDates.findUncertainty(history, wrongDate))
-                .as("the uncertainty of the date")
-                .isPresent());
+    assertThat(TimestampDates.findUncertainty(getHistory(), wrongDate)).isPresent();
+    assertThat(TimestampDates.findUncertainty(getHistory(), lastWrongDate)).isPresent();
+    assertDateIsRight(getDate(), takeSnapshot());
   }
 
   @Test
@@ -344,25 +353,81 @@ class ClockJumpTest extends Scenario {
   }
 
   @Test
-  void dateAfterForwardCorrectionSelectsNoLaterCommit() {
+  @DetectsMutation(
+      name = "date-negative-lead",
+      rule = "Dates follow a forward step of the clocks, although timestamps do not.")
+  @DetectsMutation(
+      name = "date-skipped-by-step",
+      rule = "The dates that a forward step skips are uncertain.")
+  void datesAreRightAfterForwardCorrection() {
     // The nodes boot with the time of their stop, and a time server then adds the downtime.
     restartOracle(Duration.ZERO);
+    long skippedDate = getDate() + Timestamps.toInterval(JUMP);
+    cluster.advanceMillis(10_000);
+    cluster.stepWallClock(JUMP);
+    cluster.advanceMillis(1_800_000, LONG_TICK_NANOS);
+    long date = getDate();
+    long timestamp = takeSnapshot();
+    cluster.advanceMillis(60_000);
+    assertDateIsRight(date, timestamp);
+    assertThat(TimestampDates.findUncertainty(getHistory(), skippedDate)).isPresent();
+
+    restartOracle(Duration.ofMinutes(5));
+    assertDateIsRight(date, timestamp);
+    assertDateIsRight(getDate(), takeSnapshot());
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "date-undone-forward-step",
+      rule = "Only the dates since a wrong forward step are uncertain once it has been undone.")
+  void datesAreRightAfterWrongForwardStep() {
+    Duration error = Duration.ofMinutes(10);
+    long earlyDate = getDate();
+    long earlyTimestamp = takeSnapshot();
+    cluster.advanceMillis(5_000);
+    cluster.stepWallClock(error);
+    cluster.advanceMillis(900_000, LONG_TICK_NANOS);
+    long wrongDate = getDate() - Timestamps.toInterval(error);
+    cluster.advanceMillis(60_000);
+    cluster.stepWallClock(error.negated());
+    cluster.advanceMillis(30_000);
+
+    assertDateIsRight(earlyDate, earlyTimestamp);
+    assertThat(TimestampDates.findUncertainty(getHistory(), wrongDate)).isPresent();
+    assertDateIsRight(getDate(), takeSnapshot());
+  }
+
+  @Test
+  void forwardStepOfOneClockChangesNoDate() {
+    oracle.getLeader().node.clockOffsetMicros = JUMP.toNanos() / 1_000;
+    cluster.advanceMillis(10_000);
+
+    assertThat(getHistory().getCorrectionsList()).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "lifetime-lag-of-forward-step",
+      rule = "A restart does not take an earlier forward step of the clocks for a downtime.")
+  void valueOutlivesRestartAfterForwardCorrection() {
     cluster.stepWallClock(JUMP);
     cluster.advanceMillis(10_000);
-    long date = getDate();
-    cluster.advanceMillis(60_000);
-    long laterTimestamp = takeSnapshot();
+    commit(HOME, put(KEY, OLD, ANY, TTL));
+    restartOracle(Duration.ZERO);
+    cluster.advanceMillis(CONFIRMATION_MILLIS, LONG_TICK_NANOS);
 
-    ClockHistory history = getHistory();
-    KnownBug.expectFailure(
-        "W631",
-        "selects a later commit",
-        () ->
-            assertThat(
-                    TimestampDates.findUncertainty(history, date).isPresent()
-                        || TimestampDates.findTimestamp(history, date) < laterTimestamp)
-                .as("the date selects a later commit")
-                .isTrue());
+    assertThat(read(KEY).getValue()).isEqualTo(OLD);
+  }
+
+  @Test
+  void forwardStepDoesNotRaiseOutcomeHorizon() {
+    setRetention(3_600);
+    TransactionId id = createCurrentId(HOME_KEY);
+    cluster.stepWallClock(JUMP);
+    cluster.advanceMillis(120_000);
+
+    startCommit(id, add(KEY, 1)).awaitCommit();
   }
 
   @Test
@@ -469,6 +534,14 @@ class ClockJumpTest extends Scenario {
   private void runRestore(RestoreRequest.Builder restore) {
     runMaintenance(
         PARTICIPANT, MaintenanceRequest.newBuilder().setRestore(restore.setBackupId("backup")));
+  }
+
+  private void assertDateIsRight(long date, long timestamp) {
+    ClockHistory history = getHistory();
+    long tolerance = Timestamps.toInterval(Timestamps.MAX_ORACLE_LEAD);
+    assertThat(TimestampDates.findUncertainty(history, date)).isEmpty();
+    assertThat(TimestampDates.findTimestamp(history, date))
+        .isBetween(timestamp - tolerance, timestamp + tolerance);
   }
 
   private ClockHistory getHistory() {

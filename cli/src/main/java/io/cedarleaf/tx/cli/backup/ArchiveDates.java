@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 final class ArchiveDates {
   private static final String DIRECTORY = "dates/";
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("([0-8]\\d{18})-([0-8]\\d{18})-([0-8]\\d{18})-([0-8]\\d{18})");
+      Pattern.compile("([0-8]\\d{18})-([0-8]\\d{18}|-[0-8]?\\d{18})-([0-8]\\d{18})-([0-8]\\d{18})");
 
   /** The cluster's latest history. Read by the pruner's thread. */
   private volatile Lifetimes lifetimes = new Lifetimes(ClockHistory.getDefaultInstance(), 0);

@@ -91,8 +91,7 @@ final class ImportBatch {
         return Steps.put(getKey(), content.getValue(), expectedVersion);
       }
       long remainingSeconds =
-          CommitTimes.computeRemainingSeconds(
-              content.getExpiresAt(), clock.estimateTimestamp(getKey()));
+          CommitTimes.computeRemainingSeconds(content.getExpiresAt(), clock.estimateDate(getKey()));
       long ttlSeconds = Math.clamp(remainingSeconds, 1, Limits.MAX_TTL_SECONDS);
       return Steps.put(
           getKey(), content.getValue(), expectedVersion, Duration.ofSeconds(ttlSeconds));
@@ -194,7 +193,7 @@ final class ImportBatch {
     var remaining = new ArrayList<Write>();
     for (Write write : writes) {
       long expiresAt = write.line.content().getExpiresAt();
-      if (expiresAt != 0 && expiresAt <= clock.estimateTimestamp(write.getKey())) {
+      if (expiresAt != 0 && expiresAt <= clock.estimateDate(write.getKey())) {
         counts.expired.increment();
       } else {
         remaining.add(write);
@@ -275,7 +274,7 @@ final class ImportBatch {
     if (existing.getKind() == content.getKind()
         && existing.getValue().equals(content.getValue())
         && existing.getCounter() == content.getCounter()
-        && matchesExpiry(existing.getExpiresAt(), content.getExpiresAt())
+        && matchesExpiry(existing, content.getExpiresAt())
         && entries.size() <= expectedEntries.size()
         && entries.equals(expectedEntries.subList(0, entries.size()))) {
       if (entries.size() == expectedEntries.size()) {
@@ -293,8 +292,15 @@ final class ImportBatch {
         "already holds other content, from the cluster or an earlier line");
   }
 
-  /** Returns whether an import of lineExpiresAt can have resulted in storedExpiresAt. */
-  private static boolean matchesExpiry(long storedExpiresAt, long lineExpiresAt) {
+  /** Returns whether stored is the source of the line, or the result of its import. */
+  private boolean matchesExpiry(KeyRecord stored, long lineExpiresAt) {
+    long lead = clock.computeLead(stored.getVersion().getTimestamp());
+    return isExpiryDelay(stored.getExpiresAt(), lineExpiresAt)
+        || (stored.getExpiresAt() != 0
+            && isExpiryDelay(stored.getExpiresAt() - lead, lineExpiresAt));
+  }
+
+  private static boolean isExpiryDelay(long storedExpiresAt, long lineExpiresAt) {
     Duration delay =
         Duration.between(
             CommitTimes.toInstant(lineExpiresAt), CommitTimes.toInstant(storedExpiresAt));

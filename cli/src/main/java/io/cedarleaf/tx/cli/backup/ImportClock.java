@@ -1,15 +1,20 @@
 package io.cedarleaf.tx.cli.backup;
 
+import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.CommitTimes;
+import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.transaction.timestamp.TimestampDates;
 
-/** The cluster's current timestamp, which no wall clock of this machine can shift. Thread-safe. */
+/** The cluster's current date, which no wall clock of this machine can shift. Thread-safe. */
 final class ImportClock {
   private static final long MAX_SAMPLE_AGE_NANOS = 10_000_000_000L;
 
   private final ClusterConnection connection;
+  private ClockHistory history = ClockHistory.getDefaultInstance();
   private long sampledTimestamp;
   private long sampleNanos;
 
@@ -18,19 +23,41 @@ final class ImportClock {
   }
 
   /** Returns a lower bound. A new sample reads the shard of key, which the import needs anyway. */
-  synchronized long estimateTimestamp(Key key) throws InterruptedException {
+  synchronized long estimateDate(Key key) throws InterruptedException {
     if (sampledTimestamp == 0 || System.nanoTime() - sampleNanos > MAX_SAMPLE_AGE_NANOS) {
-      var scan =
-          ScanRequest.newBuilder().setPartition(key.getPartition()).setKeysOnly(true).setLimit(1);
-      sampledTimestamp =
-          ClusterConnection.requireAccepted(
-                  "the cluster's time",
-                  connection.execute(Request.newBuilder().setScan(scan).build()))
-              .getReadResult()
-              .getSnapshot();
-      sampleNanos = System.nanoTime();
+      takeSample(key);
     }
-    return sampledTimestamp
-        + (System.nanoTime() - sampleNanos) / 1_000 * CommitTimes.UNITS_PER_MICROSECOND;
+    long timestamp =
+        sampledTimestamp
+            + (System.nanoTime() - sampleNanos) / 1_000 * CommitTimes.UNITS_PER_MICROSECOND;
+    return timestamp - computeLead(timestamp);
+  }
+
+  /** Returns how far timestamp was ahead of the cluster's clocks, or 0. */
+  synchronized long computeLead(long timestamp) {
+    // mutation import-timestamp-lead: replace statement with `return 0;`
+    return Math.max(0, TimestampDates.computeLead(history, timestamp));
+  }
+
+  private void takeSample(Key key) throws InterruptedException {
+    var scan =
+        ScanRequest.newBuilder().setPartition(key.getPartition()).setKeysOnly(true).setLimit(1);
+    sampledTimestamp =
+        ClusterConnection.requireAccepted(
+                "the cluster's time",
+                connection.execute(Request.newBuilder().setScan(scan).build()))
+            .getReadResult()
+            .getSnapshot();
+    sampleNanos = System.nanoTime();
+    // Release 0.8.0 has no history, and demands the admin right for the request.
+    if (connection.map.getVersions().getActive() >= ClusterVersionNumbers.VERSION_2) {
+      history =
+          connection
+              .executeMaintenance(
+                  connection.getShardMap().getShard(key.getPartition()),
+                  MaintenanceRequest.newBuilder().setDescribe(true))
+              .getMaintenanceState()
+              .getClockHistory();
+    }
   }
 }

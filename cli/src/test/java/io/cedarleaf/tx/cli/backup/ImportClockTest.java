@@ -8,7 +8,7 @@ import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
-import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +21,9 @@ class ImportClockTest {
   @TempDir Path directory;
 
   @Test
+  @DetectsMutation(
+      name = "import-timestamp-lead",
+      rule = "An import compares a time of expiry with the cluster's date, not its timestamp.")
   void importsValueThatExpiresInAnHour() throws Exception {
     LocalCluster cluster = createCluster(directory.resolve("cluster"), 1, 1);
     try {
@@ -36,10 +39,10 @@ class ImportClockTest {
           Files.writeString(
               directory.resolve("import.jsonl"),
               "{\"partition\":\"session\",\"value\":\"x\",\"expires_at\":%d}".formatted(expiresAt));
-      long writtenCount = runOn(cluster, "import", file).parseJson().get("written_count").asLong();
 
-      KnownBug.expectFailure(
-          "L632", "written_count", () -> assertThat(writtenCount).as("written_count").isOne());
+      assertThat(runOn(cluster, "import", file).parseJson().get("written_count").asLong()).isOne();
+      assertThat(runOn(cluster, "import", file).parseJson().get("unchanged_count").asLong())
+          .isOne();
     } finally {
       cluster.kill();
     }

@@ -74,6 +74,24 @@ class RequestedTimeTest {
   }
 
   @Test
+  void appliesRecordedForwardStep() throws IOException {
+    // The clocks stepped from 10:00 to 18:00.
+    long start = converter.convert("2027-01-09T10:00Z").value();
+    var state = MaintenanceState.newBuilder();
+    state
+        .getClockHistoryBuilder()
+        .addCorrectionsBuilder()
+        .setTimestamp(start)
+        .setLeadInterval(-8 * HOUR);
+    new ArchiveDates().recordHistory(new DirectoryTarget(directory), state.build());
+
+    assertThat(findTimestamp("2027-01-09T09:00Z")).isEqualTo(start - HOUR);
+    assertThatThrownBy(() -> findTimestamp("2027-01-09T17:00Z"))
+        .hasMessageContaining("no reliable date");
+    assertThat(findTimestamp("2027-01-09T19:00Z")).isEqualTo(start + HOUR + HOUR / 100);
+  }
+
+  @Test
   void jumpDoesNotAgeFullBackups() throws IOException {
     var state = MaintenanceState.newBuilder().setLifetimeTimestamp(1_000 * HOUR);
     state

@@ -14,6 +14,9 @@ public enum Permission {
   WRITE,
   ADMIN;
 
+  /** A longer maintenance request is refused without being decoded. */
+  private static final int MAX_DESCRIPTION_BYTES = 256;
+
   /** A request type that is not listed needs ADMIN, so that a new one is never open by mistake. */
   static Permission getRequiredPermission(RequestView request) {
     return switch (request.getBodyCase()) {
@@ -21,6 +24,7 @@ public enum Permission {
       // A status query aborts a transaction that has no outcome yet.
       case COMMIT, STAGE, GET_STATUS, ABORT -> WRITE;
       case ACKNOWLEDGE_FEED -> canEndFeedOrBackup(request) ? ADMIN : WRITE;
+      case MAINTENANCE -> isDescription(request) ? WRITE : ADMIN;
       default -> ADMIN;
     };
   }
@@ -34,6 +38,16 @@ public enum Permission {
           || FeedRequests.isBackupFeed(acknowledgment.getName());
     } catch (InvalidRequestException e) {
       return true;
+    }
+  }
+
+  /** An import needs the date from it. It changes nothing, and holds no data. */
+  private static boolean isDescription(RequestView request) {
+    try {
+      return request.getBytes().getLength() <= MAX_DESCRIPTION_BYTES
+          && request.decodeRequest().getMaintenance().hasDescribe();
+    } catch (InvalidRequestException e) {
+      return false;
     }
   }
 

@@ -110,7 +110,10 @@ public final class MessageStructure {
           case GET_TIMESTAMP, RELAY_TIMESTAMP -> isCall && group == metadataGroup;
           case TIMESTAMP, RELAYED_TIMESTAMP -> message.isReply() && group == metadataGroup;
           case CALL ->
-              isCall && (message.getCall().hasGetClockReport() ? group == metadataGroup : isShard);
+              isCall
+                  && (message.getCall().hasGetClockReport() || message.getCall().hasGetHostClocks()
+                      ? group == metadataGroup
+                      : isShard);
           case READ, COMMIT, VALIDATE, SETTLE, RESOLVE -> isCall && isShard;
           case READ_RESULT, COMMITTED, VALIDATED, SETTLED -> message.isReply() && isShard;
           case REPLY -> message.isReply() && (isShard || group == metadataGroup);

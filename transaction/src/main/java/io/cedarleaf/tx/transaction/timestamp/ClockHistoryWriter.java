@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
+import io.cedarleaf.tx.api.proto.BackwardStep;
 import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.ClockJump;
 import io.cedarleaf.tx.api.proto.DateCorrection;
@@ -27,6 +28,7 @@ final class ClockHistoryWriter {
   private static final long TOLERANCE = Timestamps.toInterval(Timestamps.MAX_ORACLE_LEAD);
   private static final int MAX_JUMP_COUNT = 32;
   private static final int MAX_CORRECTION_COUNT = 32;
+  private static final int MAX_BACKWARD_STEP_COUNT = 8;
 
   private ClockHistory history;
   private ClockLag lag;
@@ -75,17 +77,18 @@ final class ClockHistoryWriter {
       mergeOldestJump(jumps);
     }
     history = history.toBuilder().clearJumps().addAllJumps(jumps).build();
-    long lagInterval = end - start - unconfirmedInterval;
-    if (lagInterval > TOLERANCE) {
+    // A negative lead has dated that part of the lag, and ends here.
+    long lead = Math.min(0, TimestampDates.computeLead(history, start));
+    long undatedInterval = end - start - unconfirmedInterval + lead;
+    var correction = DateCorrection.newBuilder().setTimestamp(end);
+    if (undatedInterval > TOLERANCE) {
       long lagStart =
-          lag.getStartTimestamp() == 0 || lagInterval < MIN_LASTING_ERROR
-              ? start
+          lag.getStartTimestamp() == 0 || undatedInterval < MIN_LASTING_ERROR
+              ? start - lead
               : lag.getStartTimestamp();
-      addCorrection(
-          DateCorrection.newBuilder()
-              .setTimestamp(end)
-              .setUncertainStartDate(lagStart)
-              .setUncertainEndDate(end));
+      addCorrection(correction.setUncertainStartDate(lagStart).setUncertainEndDate(end));
+    } else if (lead < 0) {
+      addCorrection(correction);
     }
     lag = ClockLag.getDefaultInstance();
   }
@@ -109,43 +112,86 @@ final class ClockHistoryWriter {
   }
 
   /**
-   * Makes the dates since the last backward step uncertain, if the host clocks have undone most of
-   * it. Must precede a jump to earliestDate, after which clock no longer shows how far they moved.
+   * Makes the dates since a backward step uncertain, if the wall clocks have undone half of it or
+   * more. Must precede a jump, after which clock no longer shows how far they moved.
+   *
+   * @param mayBeDowntime a downtime looks like a forward step, so it undoes only recent steps
    */
-  void revokeCorrection(long clock, long earliestDate) {
+  void undoBackwardSteps(long clock, long earliestDate, boolean mayBeDowntime) {
     long lead = TimestampDates.computeLead(history, clock);
-    long forwardStep = earliestDate - (clock - lead);
-    if (forwardStep < MIN_LASTING_ERROR / 2) {
+    long forwardInterval = earliestDate - (clock - lead);
+    if (forwardInterval <= (mayBeDowntime ? MIN_LASTING_ERROR / 2 : TOLERANCE)) {
       return;
     }
-    for (DateCorrection correction : history.getCorrectionsList().reversed()) {
-      long timestamp = correction.getTimestamp();
-      long backwardStep =
-          correction.getLeadInterval() - TimestampDates.computeLead(history, timestamp - 1);
-      if (backwardStep < MIN_LASTING_ERROR) {
-        continue;
+    List<BackwardStep> steps = new ArrayList<>(history.getBackwardStepsList());
+    long startDate = earliestDate;
+    while (forwardInterval > TOLERANCE && !steps.isEmpty()) {
+      if (mayBeDowntime
+          && lead <= 0
+          && clock - steps.getLast().getTimestamp() > MAX_CORRECTED_AGE) {
+        break;
       }
-      long startDate = timestamp - correction.getLeadInterval();
-      boolean isRevoked =
-          history.getCorrectionsList().stream()
-              .anyMatch(
-                  c -> c.getTimestamp() > timestamp && c.getUncertainStartDate() == startDate);
-      boolean isRecent = lead > 0 || clock - timestamp <= MAX_CORRECTED_AGE;
+      BackwardStep step = steps.removeLast();
+      long undoneInterval =
+          Math.min(step.getInterval(), step.getUndoneInterval() + forwardInterval);
+      forwardInterval -= undoneInterval - step.getUndoneInterval();
       // mutation date-revoked-correction: replace condition with `false`
-      if (!isRevoked && isRecent && forwardStep >= backwardStep / 2) {
-        addCorrection(
-            DateCorrection.newBuilder()
-                .setTimestamp(clock)
-                .setLeadInterval(Math.max(0, clock - earliestDate))
-                .setUncertainStartDate(startDate)
-                .setUncertainEndDate(earliestDate));
+      if (step.getInterval() >= MIN_LASTING_ERROR && undoneInterval >= step.getInterval() / 2) {
+        startDate = Math.min(startDate, step.getStartDate());
       }
-      return;
+      if (step.getInterval() - undoneInterval > TOLERANCE) {
+        steps.add(step.toBuilder().setUndoneInterval(undoneInterval).build());
+      }
+    }
+    setBackwardSteps(steps);
+    if (startDate < earliestDate) {
+      addCorrection(
+          DateCorrection.newBuilder()
+              .setTimestamp(clock)
+              .setLeadInterval(Math.max(0, clock - earliestDate))
+              .setUncertainStartDate(startDate)
+              .setUncertainEndDate(earliestDate));
     }
   }
 
-  /** Compares the oracle's clock with the interval in which the host clocks put the true date. */
+  /** Small steps in a row count as one, and so do the oldest ones. */
+  private void addBackwardStep(long clock, long date, long interval) {
+    List<BackwardStep> steps = new ArrayList<>(history.getBackwardStepsList());
+    BackwardStep step =
+        BackwardStep.newBuilder()
+            .setTimestamp(clock)
+            .setStartDate(date)
+            .setInterval(interval)
+            .build();
+    if (!steps.isEmpty() && steps.getLast().getInterval() < MIN_LASTING_ERROR) {
+      BackwardStep previous = steps.removeLast();
+      if (clock - previous.getTimestamp() <= MAX_CORRECTED_AGE) {
+        step = mergeSteps(previous, step);
+      }
+    }
+    steps.add(step);
+    if (steps.size() > MAX_BACKWARD_STEP_COUNT) {
+      BackwardStep oldest = steps.removeFirst();
+      steps.set(0, mergeSteps(oldest, steps.getFirst()));
+    }
+    setBackwardSteps(steps);
+  }
+
+  private static BackwardStep mergeSteps(BackwardStep earlier, BackwardStep later) {
+    return later.toBuilder()
+        .setStartDate(Math.min(earlier.getStartDate(), later.getStartDate()))
+        .setInterval(earlier.getInterval() + later.getInterval())
+        .setUndoneInterval(earlier.getUndoneInterval() + later.getUndoneInterval())
+        .build();
+  }
+
+  private void setBackwardSteps(List<BackwardStep> steps) {
+    history = history.toBuilder().clearBackwardSteps().addAllBackwardSteps(steps).build();
+  }
+
+  /** Compares the oracle's clock with the interval in which the wall clocks put the true date. */
   void compareClocks(long clock, long earliestDate, long latestDate) {
+    // mutation lifetime-lag-of-forward-step: replace condition with `true`
     if (latestDate - clock <= TOLERANCE) {
       lag = ClockLag.getDefaultInstance();
     } else {
@@ -154,23 +200,44 @@ final class ClockHistoryWriter {
           ClockLag.newBuilder().setStartTimestamp(start).setMaxInterval(latestDate - clock).build();
     }
     correctDate(clock, earliestDate, latestDate);
-    confirmJumps(clock, earliestDate);
   }
 
   private void correctDate(long clock, long earliestDate, long latestDate) {
-    long assumedDate = clock - TimestampDates.computeLead(history, clock);
-    long date = Math.min(clock, Math.clamp(assumedDate, earliestDate, latestDate));
-    if (Math.abs(date - assumedDate) <= TOLERANCE) {
+    long lead = TimestampDates.computeLead(history, clock);
+    long assumedDate = clock - lead;
+    // mutation date-negative-lead: replace `earliestDate` with `Math.min(clock, earliestDate)`
+    long date = Math.clamp(assumedDate, earliestDate, latestDate);
+    long error = assumedDate - date;
+    if (Math.abs(error) <= TOLERANCE) {
       return;
     }
     var correction = DateCorrection.newBuilder().setTimestamp(clock).setLeadInterval(clock - date);
-    if (date < assumedDate) {
+    if (error > 0) {
       // Without a jump that explains it, either the old or the new reading may be the wrong one.
       correction.setUncertainStartDate(date).setUncertainEndDate(assumedDate);
-      findWrongJumpDate(clock, assumedDate - date)
-          .ifPresent(start -> correction.setUncertainStartDate(start).setUncertainEndDate(date));
+      // mutation date-undone-forward-step: replace condition with `false`
+      if (lead < 0 && error >= MIN_LASTING_ERROR) {
+        correction
+            .setUncertainStartDate(Math.min(date, findDateBeforeLag(clock)))
+            .setUncertainEndDate(Math.max(date, clock));
+      } else {
+        findWrongJumpDate(clock, error)
+            .ifPresent(start -> correction.setUncertainStartDate(start).setUncertainEndDate(date));
+      }
+      addBackwardStep(clock, date, error);
     }
     addCorrection(correction);
+  }
+
+  /** Returns the date of timestamp, or that before the forward steps that it has not followed. */
+  private long findDateBeforeLag(long timestamp) {
+    long start = timestamp;
+    for (DateCorrection correction : history.getCorrectionsList().reversed()) {
+      if (correction.getTimestamp() <= start && TimestampDates.computeLead(history, start) < 0) {
+        start = correction.getTimestamp() - 1;
+      }
+    }
+    return Math.max(0, start - TimestampDates.computeLead(history, start));
   }
 
   /** Returns the date before the recent jumps that are long enough to explain error. */
@@ -182,14 +249,18 @@ final class ClockHistoryWriter {
       }
       totalInterval += jump.getInterval();
       if (totalInterval >= error - TOLERANCE) {
-        long start = jump.getEndTimestamp() - jump.getInterval();
-        return OptionalLong.of(Math.max(0, start - TimestampDates.computeLead(history, start)));
+        return OptionalLong.of(findDateBeforeLag(jump.getEndTimestamp() - jump.getInterval()));
       }
     }
     return OptionalLong.empty();
   }
 
   private void addCorrection(DateCorrection.Builder correction) {
+    if (history.getCorrectionsCount() > 0) {
+      // An archive orders the corrections by their timestamps.
+      long previousTimestamp = history.getCorrectionsList().getLast().getTimestamp();
+      correction.setTimestamp(Math.max(correction.getTimestamp(), previousTimestamp + 1));
+    }
     ClockHistory.Builder next = history.toBuilder().addCorrections(correction);
     if (next.getCorrectionsCount() > MAX_CORRECTION_COUNT) {
       next.removeCorrections(0);
@@ -198,7 +269,7 @@ final class ClockHistoryWriter {
   }
 
   /** Lets each old enough jump count toward lifetimes, as far as the host clocks have passed it. */
-  private void confirmJumps(long clock, long earliestDate) {
+  void confirmJumps(long clock, long earliestDate) {
     long clockWithoutLaterJumps = clock;
     long maxLead = clock - earliestDate;
     for (int index = history.getJumpsCount() - 1; index >= 0; index--) {

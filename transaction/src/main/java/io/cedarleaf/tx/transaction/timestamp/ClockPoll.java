@@ -2,7 +2,11 @@ package io.cedarleaf.tx.transaction.timestamp;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.proto.HostClocks;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
@@ -14,7 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Reads the host clocks of the oracle's voters for its leader, during one term. It yields an
@@ -29,14 +34,20 @@ final class ClockPoll {
 
   private static final long ALL_VOTERS_TIMEOUT_MICROS = 200_000;
 
-  /** Bounds on a host clock minus the leader's monotonic clock, which differ by a round trip. */
-  private record Sample(long minOffsetMicros, long maxOffsetMicros) {}
+  private static final Call CALL =
+      Call.newBuilder().setGetHostClocks(Empty.getDefaultInstance()).build();
+
+  /** Bounds on a clock minus the leader's monotonic clock. */
+  private record Offsets(long minMicros, long maxMicros) {}
+
+  /** Only wall includes the forward steps that a {@link HostClock} follows gradually. */
+  private record Sample(Offsets host, Offsets wall) {}
 
   private final int group;
   private final ProtocolContext context;
   private final Messenger messenger;
   private final ReplicatedLog log;
-  private final LongSupplier hostClock;
+  private final Supplier<HostClocks> ownClocks;
   private final TimestampCallEncoder encoder = new TimestampCallEncoder();
   private final TimestampReplyDecoder decoder = new TimestampReplyDecoder();
   private final Map<Long, Sample> samplesByNonce = new HashMap<>();
@@ -49,20 +60,19 @@ final class ClockPoll {
 
   // Of the latest round that is complete.
   private boolean hasResult;
-  private long minOffsetMicros;
-  private long maxOffsetMicros;
+  private Sample result = new Sample(new Offsets(0, 0), new Offsets(0, 0));
 
   ClockPoll(
       int group,
       ProtocolContext context,
       Messenger messenger,
       ReplicatedLog log,
-      LongSupplier hostClock) {
+      Supplier<HostClocks> ownClocks) {
     this.group = group;
     this.context = context;
     this.messenger = messenger;
     this.log = log;
-    this.hostClock = hostClock;
+    this.ownClocks = ownClocks;
     startRound();
   }
 
@@ -72,18 +82,28 @@ final class ClockPoll {
 
   /** Returns the time that a quorum of the host clocks has reached. */
   long getEarliestMicros() {
-    return getNowMicros() + minOffsetMicros;
+    return getNowMicros() + result.host.minMicros;
   }
 
   /** Returns the time that a quorum of the host clocks has not passed. */
   long getLatestMicros() {
-    return getNowMicros() + maxOffsetMicros;
+    return getNowMicros() + result.host.maxMicros;
+  }
+
+  /** Like getEarliestMicros, for the wall clocks. */
+  long getEarliestWallMicros() {
+    return getNowMicros() + result.wall.minMicros;
+  }
+
+  /** Like getLatestMicros, for the wall clocks. */
+  long getLatestWallMicros() {
+    return getNowMicros() + result.wall.maxMicros;
   }
 
   /** Returns the time closest to micros that may be the true one. */
   long clampTime(long micros) {
     long nowMicros = getNowMicros();
-    return Math.clamp(micros, nowMicros + minOffsetMicros, nowMicros + maxOffsetMicros);
+    return Math.clamp(micros, nowMicros + result.host.minMicros, nowMicros + result.host.maxMicros);
   }
 
   void tick() {
@@ -98,13 +118,24 @@ final class ClockPoll {
 
   /** Returns false if reply does not belong to the current round. */
   boolean receiveReply(TransactionMessage reply) {
-    if (reply.getType() != MessageType.TIMESTAMP || reply.getCallId() != callId) {
+    if (reply.getCallId() != callId) {
+      return false;
+    }
+    if (reply.getReply().hasHostClocks()) {
+      addSample(reply.getReply().getHostClocks(), roundStartMicros);
+      return true;
+    }
+    if (reply.getType() != MessageType.TIMESTAMP) {
       return false;
     }
     decoder.wrap(reply.getBuffer(), reply.getBodyOffset(), decoder.sbeBlockLength(), 0);
-    long hostMicros = decoder.hostClockMicros();
     addSample(
-        decoder.nonce(), new Sample(hostMicros - getNowMicros(), hostMicros - roundStartMicros));
+        HostClocks.newBuilder()
+            .setNonce(decoder.nonce())
+            .setHostClockMicros(decoder.hostClockMicros())
+            .setWallClockMicros(decoder.hostClockMicros())
+            .build(),
+        roundStartMicros);
     return true;
   }
 
@@ -121,28 +152,44 @@ final class ClockPoll {
     resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
     for (int nodeId : Sharding.getReplicaNodes(context.map, group)) {
       if (nodeId != context.environment.getNodeId()) {
-        encoder
-            .wrap(
-                messenger.reserveCall(
-                    nodeId,
-                    group,
-                    callId,
-                    MessageType.GET_TIMESTAMP,
-                    TimestampCallEncoder.BLOCK_LENGTH,
-                    /* isLazy= */ false),
-                TransactionMessage.BODY_OFFSET)
-            .usedTimestamp(0)
-            .readCeiling(0)
-            .quorumClockMicros(0)
-            .quorumClockTerm(0);
+        sendCall(nodeId);
       }
     }
-    long offsetMicros = hostClock.getAsLong() - getNowMicros();
-    addSample(log.getNonce(), new Sample(offsetMicros, offsetMicros));
+    addSample(ownClocks.get(), getNowMicros());
   }
 
-  private void addSample(long nonce, Sample sample) {
-    samplesByNonce.put(nonce, sample);
+  private void sendCall(int nodeId) {
+    if (log.getGroupVersion() >= ClusterVersionNumbers.VERSION_2) {
+      messenger.sendCall(nodeId, group, callId, CALL);
+      return;
+    }
+    // Release 0.8.0 reports its host clock only in the reply to a request for a timestamp.
+    encoder
+        .wrap(
+            messenger.reserveCall(
+                nodeId,
+                group,
+                callId,
+                MessageType.GET_TIMESTAMP,
+                TimestampCallEncoder.BLOCK_LENGTH,
+                /* isLazy= */ false),
+            TransactionMessage.BODY_OFFSET)
+        .usedTimestamp(0)
+        .readCeiling(0)
+        .quorumClockMicros(0)
+        .quorumClockTerm(0);
+  }
+
+  /** The replica has read clocks between startMicros and now. */
+  private void addSample(HostClocks clocks, long startMicros) {
+    long nowMicros = getNowMicros();
+    long hostMicros = clocks.getHostClockMicros();
+    long wallMicros = clocks.getWallClockMicros();
+    samplesByNonce.put(
+        clocks.getNonce(),
+        new Sample(
+            new Offsets(hostMicros - nowMicros, hostMicros - startMicros),
+            new Offsets(wallMicros - nowMicros, wallMicros - startMicros)));
     // The membership names one process of each voter, so no machine counts twice.
     // mutation oracle-clock-voters: replace `log.getVoterNonces()` with `samplesByNonce.keySet()`
     List<Sample> samples =
@@ -152,19 +199,27 @@ final class ClockPoll {
     if (samples.size() < quorumSize) {
       return;
     }
-    long[] minOffsets = samples.stream().mapToLong(Sample::minOffsetMicros).sorted().toArray();
-    long[] maxOffsets = samples.stream().mapToLong(Sample::maxOffsetMicros).sorted().toArray();
-    long minMicros = minOffsets[samples.size() - quorumSize];
-    long maxMicros = Math.max(minMicros, maxOffsets[quorumSize - 1]);
+    Offsets host = findQuorumOffsets(samples, Sample::host, quorumSize);
+    Offsets wall = findQuorumOffsets(samples, Sample::wall, quorumSize);
+    long spreadMicros = Math.max(host.maxMicros - host.minMicros, wall.maxMicros - wall.minMicros);
     // mutation oracle-wait-for-all-clocks: replace condition with `true`
-    if (maxMicros - minMicros <= MAX_SPREAD_MICROS
+    if (spreadMicros <= MAX_SPREAD_MICROS
         || samples.size() == log.getVoterNonces().size()
-        || getNowMicros() - roundStartMicros >= ALL_VOTERS_TIMEOUT_MICROS) {
+        || nowMicros - roundStartMicros >= ALL_VOTERS_TIMEOUT_MICROS) {
       isRoundComplete = true;
       hasResult = true;
-      minOffsetMicros = minMicros;
-      maxOffsetMicros = maxMicros;
+      result = new Sample(host, wall);
     }
+  }
+
+  private static Offsets findQuorumOffsets(
+      List<Sample> samples, Function<Sample, Offsets> clock, int quorumSize) {
+    long[] minOffsets =
+        samples.stream().map(clock).mapToLong(Offsets::minMicros).sorted().toArray();
+    long[] maxOffsets =
+        samples.stream().map(clock).mapToLong(Offsets::maxMicros).sorted().toArray();
+    long minMicros = minOffsets[samples.size() - quorumSize];
+    return new Offsets(minMicros, Math.max(minMicros, maxOffsets[quorumSize - 1]));
   }
 
   private long getNowMicros() {

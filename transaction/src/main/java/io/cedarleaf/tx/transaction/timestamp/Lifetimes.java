@@ -46,7 +46,7 @@ public record Lifetimes(ClockHistory history, long nowTimestamp) {
     // mutation lifetime-confirmed-date: delete `- sumUnconfirmedIntervals(history)`
     return Timestamps.toEpochMicros(
         nowTimestamp
-            - TimestampDates.computeLead(history, nowTimestamp)
+            - Math.max(0, TimestampDates.computeLead(history, nowTimestamp))
             - sumUnconfirmedIntervals(history));
   }
 

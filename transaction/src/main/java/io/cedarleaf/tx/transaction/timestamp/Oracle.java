@@ -12,6 +12,7 @@ import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.storage.shard.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.proto.ClockLag;
 import io.cedarleaf.tx.transaction.proto.ClockReport;
+import io.cedarleaf.tx.transaction.proto.HostClocks;
 import io.cedarleaf.tx.transaction.proto.MetadataState;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
@@ -167,7 +168,7 @@ public final class Oracle implements GroupReplica {
     residue = Timestamps.getResidue(ceiling);
     isClockCurrent = false;
     historyWriter = new ClockHistoryWriter(history, lag);
-    poll = new ClockPoll(group, context, messenger, log, this::readHostClockMicros);
+    poll = new ClockPoll(group, context, messenger, log, this::readHostClocks);
     followHostClocks();
     log.requestProposal();
   }
@@ -188,8 +189,9 @@ public final class Oracle implements GroupReplica {
     }
     long clock = readClock();
     long earliestDate = poll.getEarliestMicros() * Timestamps.ORACLE_SPACING;
-    long latestDate = poll.getLatestMicros() * Timestamps.ORACLE_SPACING;
-    historyWriter.revokeCorrection(clock, earliestDate);
+    long earliestWallDate = poll.getEarliestWallMicros() * Timestamps.ORACLE_SPACING;
+    long latestWallDate = poll.getLatestWallMicros() * Timestamps.ORACLE_SPACING;
+    historyWriter.undoBackwardSteps(clock, earliestWallDate, /* mayBeDowntime= */ !isClockCurrent);
     // mutation oracle-late-clock: replace `earliestDate - clock` with `(isClockCurrent ? 0 :
     // earliestDate - clock)`
     if (earliestDate - clock > MAX_LAG_MICROS * Timestamps.ORACLE_SPACING) {
@@ -208,7 +210,8 @@ public final class Oracle implements GroupReplica {
       skipLostTimestamps(log.getLastLoss(), poll.getLatestMicros());
     }
     isClockCurrent = true;
-    historyWriter.compareClocks(readClock(), earliestDate, latestDate);
+    historyWriter.compareClocks(readClock(), earliestWallDate, latestWallDate);
+    historyWriter.confirmJumps(readClock(), earliestDate);
     if (needsCeiling()) {
       log.requestProposal();
     }
@@ -275,6 +278,10 @@ public final class Oracle implements GroupReplica {
 
   @Override
   public void handleCall(TransactionMessage message, Responder responder) {
+    if (message.getCall().hasGetHostClocks()) {
+      responder.sendReply(Reply.newBuilder().setHostClocks(readHostClocks()));
+      return;
+    }
     if (message.getCall().hasGetClockReport()) {
       long timestamp = Math.min(ceiling, estimateClockMicros() * Timestamps.ORACLE_SPACING);
       responder.sendReply(
@@ -323,6 +330,8 @@ public final class Oracle implements GroupReplica {
       residue = Timestamps.getResidue(lastTimestamp);
       historyWriter.addSkip(readClock(), lastTimestamp);
       clockMicros = Math.max(clockMicros, usedMicros);
+      // No history may have the skip without its date correction.
+      followHostClocks();
     }
     skipToReadCeiling(call.readCeiling());
     long oracleTimestamp = getNextTimestamp();
@@ -340,6 +349,14 @@ public final class Oracle implements GroupReplica {
     }
     lastTimestamp = oracleTimestamp;
     return oracleTimestamp;
+  }
+
+  private HostClocks readHostClocks() {
+    return HostClocks.newBuilder()
+        .setNonce(log.getNonce())
+        .setHostClockMicros(readHostClockMicros())
+        .setWallClockMicros(hostClock.getWallMicros())
+        .build();
   }
 
   private long readHostClockMicros() {

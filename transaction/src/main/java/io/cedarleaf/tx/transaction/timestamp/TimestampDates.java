@@ -2,12 +2,12 @@ package io.cedarleaf.tx.transaction.timestamp;
 
 import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.DateCorrection;
-import java.util.List;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.util.Optional;
 
 /**
- * Converts between timestamps and dates, which differ while timestamps are ahead of corrected
- * clocks. A date has the unit and the origin of a timestamp.
+ * Converts between timestamps and dates, which differ after a step of the wall clocks. A date has
+ * the unit and the origin of a timestamp.
  */
 public final class TimestampDates {
   /** The oracle's clock loses at most this fraction on the monotonic clock. */
@@ -18,9 +18,12 @@ public final class TimestampDates {
   /** Returns timestamp minus its date. */
   public static long computeLead(ClockHistory history, long timestamp) {
     for (DateCorrection correction : history.getCorrectionsList().reversed()) {
-      if (correction.getTimestamp() <= timestamp) {
-        long lostInterval = (timestamp - correction.getTimestamp()) / (LOSS_DIVISOR - 1);
-        return Math.max(0, correction.getLeadInterval() - lostInterval);
+      long elapsedInterval = timestamp - correction.getTimestamp();
+      if (elapsedInterval >= 0) {
+        return reduceLead(
+            correction,
+            elapsedInterval / (LOSS_DIVISOR - 1),
+            elapsedInterval / (Timestamps.GAIN_DIVISOR + 1));
       }
     }
     return 0;
@@ -30,21 +33,64 @@ public final class TimestampDates {
   public static Optional<DateCorrection> findUncertainty(ClockHistory history, long date) {
     return history.getCorrectionsList().stream()
         .filter(c -> c.getUncertainStartDate() < date && date < c.getUncertainEndDate())
-        .findFirst();
+        .findFirst()
+        .or(() -> findSkippedDates(history, date));
+  }
+
+  /** Unlike a downtime, a forward step skips dates at which there may have been commits. */
+  private static Optional<DateCorrection> findSkippedDates(ClockHistory history, long date) {
+    int nextIndex = findCorrectionIndex(history, date) + 1;
+    if (nextIndex == history.getCorrectionsCount()) {
+      return Optional.empty();
+    }
+    DateCorrection next = history.getCorrections(nextIndex);
+    long lastTimestamp = next.getTimestamp() - 1;
+    long lastDate = lastTimestamp - computeLead(history, lastTimestamp);
+    // mutation date-skipped-by-step: replace condition with `true`
+    if (next.getLeadInterval() >= 0 || date <= lastDate) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        next.toBuilder()
+            .setUncertainStartDate(lastDate)
+            .setUncertainEndDate(getDate(next))
+            .build());
   }
 
   /** Returns the highest timestamp up to date, unless findUncertainty has a result. */
   public static long findTimestamp(ClockHistory history, long date) {
-    long maxTimestamp = Long.MAX_VALUE;
-    List<DateCorrection> corrections = history.getCorrectionsList();
-    for (DateCorrection correction : corrections.reversed()) {
-      long elapsedInterval = date - (correction.getTimestamp() - correction.getLeadInterval());
-      if (elapsedInterval >= 0) {
-        long lead = Math.max(0, correction.getLeadInterval() - elapsedInterval / LOSS_DIVISOR);
-        return Math.min(maxTimestamp, date + lead);
-      }
-      maxTimestamp = correction.getTimestamp() - 1;
+    int index = findCorrectionIndex(history, date);
+    long timestamp = date;
+    if (index >= 0) {
+      DateCorrection correction = history.getCorrections(index);
+      long elapsedInterval = date - getDate(correction);
+      timestamp +=
+          reduceLead(
+              correction,
+              elapsedInterval / LOSS_DIVISOR,
+              elapsedInterval / Timestamps.GAIN_DIVISOR);
     }
-    return Math.min(maxTimestamp, date);
+    return index + 1 == history.getCorrectionsCount()
+        ? timestamp
+        : Math.min(timestamp, history.getCorrections(index + 1).getTimestamp() - 1);
+  }
+
+  /** Returns the index of the newest correction whose date is at most date, or -1. */
+  private static int findCorrectionIndex(ClockHistory history, long date) {
+    int index = history.getCorrectionsCount() - 1;
+    while (index >= 0 && getDate(history.getCorrections(index)) > date) {
+      index--;
+    }
+    return index;
+  }
+
+  private static long getDate(DateCorrection correction) {
+    return correction.getTimestamp() - correction.getLeadInterval();
+  }
+
+  private static long reduceLead(
+      DateCorrection correction, long lostInterval, long gainedInterval) {
+    long lead = correction.getLeadInterval();
+    return lead >= 0 ? Math.max(0, lead - lostInterval) : Math.min(0, lead + gainedInterval);
   }
 }

@@ -111,7 +111,8 @@ public final class MessageStructure {
           case TIMESTAMP, RELAYED_TIMESTAMP -> message.isReply() && group == metadataGroup;
           case CALL ->
               isCall
-                  && (message.getCall().hasGetClockReport() || message.getCall().hasGetHostClocks()
+                  && ((message.getCall().hasGetClockReport()
+                          || message.getCall().hasGetHostClocks())
                       ? group == metadataGroup
                       : isShard);
           case READ, COMMIT, VALIDATE, SETTLE, RESOLVE -> isCall && isShard;

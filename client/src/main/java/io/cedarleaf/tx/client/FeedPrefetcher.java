@@ -2,6 +2,8 @@ package io.cedarleaf.tx.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cedarleaf.tx.api.FeedPosition;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import java.util.ArrayList;
@@ -112,13 +114,27 @@ public final class FeedPrefetcher {
     if (!startPosition.equals(position)) {
       discardReads(0);
       position = startPosition;
-      span = 0;
+      // A plain read at the feed's end always passes maxTimestamp, so another one would too.
+      if (resolvedTimestamp > maxTimestamp && isPositionAbove(startPosition, maxTimestamp)) {
+        resolvedTimestamp = maxTimestamp;
+      } else {
+        span = 0;
+      }
       isCaughtUp = false;
     }
     maxTimestamp = limit;
     result = page;
     isPollPermitted = true;
     updateReads();
+  }
+
+  private static boolean isPositionAbove(String text, long timestamp) {
+    try {
+      FeedPosition decoded = FeedPosition.decodePosition(text);
+      return decoded.equals(decoded.withNext(FeedPosition.createBoundAbove(timestamp)));
+    } catch (InvalidRequestException exception) {
+      return false;
+    }
   }
 
   private void updateReads() {

@@ -8,4 +8,4 @@ After a stop of 2 min under writes of 150 KB/s, the lag grew on a link of 8 Mbit
 
 **Fix.** `FeedPartCursor` [keeps the rest of the page](../feed-limits.md#page-sizes), which costs the memory of one page per part. The tester's script caught up in its one run.
 
-**Test.** `FeedPartCursorTest`.
+**Test.** `ChangeCollectorTest`.

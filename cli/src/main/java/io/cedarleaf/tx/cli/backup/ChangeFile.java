@@ -67,47 +67,43 @@ record ChangeFile(long start, long end) {
     return frames.finishHash(archive.clusterId() + formatName()).asBytes();
   }
 
-  /** Writes one file. Thread-safe. */
+  /** Returns the content of a frame. */
+  static byte[] encodePage(List<FeedTransaction> transactions) {
+    var page = FeedPage.newBuilder();
+    transactions.forEach(
+        transaction -> page.addTransactions(transaction.toBuilder().clearPosition()));
+    return page.build().toByteArray();
+  }
+
+  /** Writes one file. */
   static final class Writer implements AutoCloseable {
     private final Archive archive;
     private final ChangeFile file;
     private final Frames frames;
     private Target.@Nullable PendingFile output;
 
-    /** Creates nothing before the first transaction or the end. */
+    /** Creates nothing before the first frame. */
     Writer(Archive archive, ChangeFile file) {
       this.archive = archive;
       this.file = file;
       this.frames = new Frames(archive.target(), file.formatName());
     }
 
-    void writeTransactions(List<FeedTransaction> transactions) throws IOException {
-      if (!transactions.isEmpty()) {
-        var page = FeedPage.newBuilder();
-        transactions.forEach(
-            transaction -> page.addTransactions(transaction.toBuilder().clearPosition()));
-        writeFrame(page.build().toByteArray());
-      }
-    }
-
-    synchronized boolean isEmpty() {
-      return output == null;
-    }
-
-    synchronized void publishFile() throws IOException {
+    void publishFile() throws IOException {
       writeFrame(new byte[0]);
       requireNonNull(output).write(file.computeHash(archive, frames));
       output.publishFile();
     }
 
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
       if (output != null) {
         output.close();
       }
     }
 
-    private synchronized void writeFrame(byte[] content) throws IOException {
+    /** content must be from {@link ChangeFile#encodePage}, with at least one transaction. */
+    void writeFrame(byte[] content) throws IOException {
       if (output == null) {
         output = archive.guardTarget().createFile(file.formatName());
       }

@@ -9,7 +9,6 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
-import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
@@ -18,7 +17,6 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
-import io.cedarleaf.tx.client.FeedPageSizer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +29,7 @@ import java.util.concurrent.Future;
 
 /** Blocking requests that are resent through leader changes and overload. Thread-safe. */
 final class ClusterConnection implements AutoCloseable {
-  private static final long RETRY_DELAY_MILLIS = 100;
+  static final long RETRY_DELAY_MILLIS = 100;
   static final int CONTROL_PARALLELISM = 64;
 
   /** The work on one shard or file. */
@@ -87,27 +85,6 @@ final class ClusterConnection implements AutoCloseable {
     while (true) {
       Response response = client.execute(request).join();
       if (!isTransient(request, response) || hasTimedOut(startNanos)) {
-        return response;
-      }
-      Thread.sleep(RETRY_DELAY_MILLIS);
-    }
-  }
-
-  /** Like execute, but each send has the size_bytes that sizer chooses. */
-  Response readFeedPage(ReadFeedRequest.Builder read, FeedPageSizer sizer)
-      throws InterruptedException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      long sendNanos = System.nanoTime();
-      Request request =
-          Request.newBuilder().setReadFeed(read.setSizeBytes(sizer.getSizeBytes())).build();
-      Response response = client.execute(request).join();
-      if (!isTransient(request, response)) {
-        sizer.recordPage(response.getFeedPage(), System.nanoTime() - sendNanos);
-        return response;
-      }
-      sizer.recordFailure();
-      if (hasTimedOut(startNanos)) {
         return response;
       }
       Thread.sleep(RETRY_DELAY_MILLIS);

@@ -6,26 +6,20 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AcknowledgeFeedRequest;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.DeleteFeedRequest;
-import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.ListFeedsRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
-import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.FeedRequests;
-import io.cedarleaf.tx.client.FeedPageSizer;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a change feed to an {@link Archive} until it is interrupted, beside a {@link
@@ -39,7 +33,16 @@ final class ContinuousBackup {
   /** How long an archive without any of its change files counts as an absent volume. */
   private static final Duration ABSENT_VOLUME_TIMEOUT = Duration.ofMinutes(10);
 
-  /** fileInterval is the time between two change files, and the delay after a failure. */
+  /** A change file ends early once it has this size. One is filled while another is written. */
+  private static final long MAX_FILE_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  /** After a file of this size, the next one is read in rounds, so that no burst delays commits. */
+  private static final long BUSY_FILE_BYTES = MAX_FILE_BYTES / 8;
+
+  private static final int BUSY_ROUND_COUNT = 10;
+
+  /** fileInterval is the longest time between two change files, and the delay after a failure. */
   record Schedule(Duration fileInterval, Duration fullInterval, Duration keptPeriod) {
     /** An idle cluster gets an empty file this often, and a backlog is copied in such steps. */
     Duration getMaxFileSpan() {
@@ -48,7 +51,7 @@ final class ContinuousBackup {
   }
 
   /** The feed has expired, or no longer has the requested position. */
-  private static final class FeedExpiredException extends IOException {
+  static final class FeedExpiredException extends IOException {
     private static final long serialVersionUID = 1;
 
     FeedExpiredException(String message) {
@@ -63,22 +66,7 @@ final class ContinuousBackup {
   private final FullBackupScheduler fullBackups;
   private final PrintWriter errors;
 
-  /** Divides the shard count, so that each shard serves one part. */
-  private final int partCount;
-
-  private final List<FeedPageSizer> pageSizers;
-  private List<FeedPartCursor> cursors = List.of();
-
   private Archive archive;
-
-  /** The next change file starts here. */
-  private long endTimestamp;
-
-  /** The change file or the gap's mark that ends at endTimestamp. Null in a new archive. */
-  private @Nullable String previousFileName;
-
-  /** The feed has no change above endTimestamp up to this timestamp. */
-  private long readTimestamp;
 
   /** No file may have a change above this, and a cluster that lacks it has another history. */
   private long durableTimestamp = 1;
@@ -89,7 +77,14 @@ final class ContinuousBackup {
   /** When the change files were last known to exist, by System.nanoTime. */
   private long lastFileNanos = System.nanoTime();
 
-  private boolean hasRecentChanges;
+  /** The feed is read up to this timestamp, which is at most durableTimestamp. */
+  private long roundTimestamp;
+
+  /** When the last round of reads began, by System.nanoTime. */
+  private long roundNanos;
+
+  /** That of the last collected file, also if it was empty. */
+  private long lastFileBytes;
 
   /** intervalListener is that of {@link ArchiveView}. */
   ContinuousBackup(
@@ -105,19 +100,6 @@ final class ContinuousBackup {
     this.errors = errors;
     view = new ArchiveView(intervalListener);
     fullBackups = new FullBackupScheduler(view, schedule, writerFactory, errors);
-    partCount = choosePartCount(connection.getShardCount());
-    pageSizers =
-        Stream.generate(() -> connection.client.getFeeds().createPageSizer(/* maxSizeBytes= */ 0))
-            .limit(partCount)
-            .toList();
-  }
-
-  /** Returns the most parts with which each shard serves only one. */
-  static int choosePartCount(int shardCount) {
-    return IntStream.rangeClosed(1, Limits.MAX_FEED_PART_COUNT)
-        .filter(count -> shardCount % count == 0)
-        .max()
-        .orElseThrow();
   }
 
   /** Outlasts outages of the cluster and the target. Throws if the cluster refuses for good. */
@@ -137,10 +119,12 @@ final class ContinuousBackup {
 
   private void copyChanges() throws InterruptedException {
     while (true) {
-      try {
-        openFeed();
+      try (ChangeFilePublisher publisher = openFeed()) {
+        ChangeCollector collector = createCollector(publisher.getSubmittedEnd());
+        roundTimestamp = 0;
+        roundNanos = System.nanoTime() - schedule.fileInterval().toNanos();
         while (true) {
-          copyNextFile();
+          copyNextFile(collector, publisher);
         }
       } catch (IOException exception) {
         printMessage("Cannot copy changes: " + exception.getMessage());
@@ -151,7 +135,7 @@ final class ContinuousBackup {
   }
 
   /** Continues at the end of the archive, or else at the start of a new feed. */
-  private void openFeed() throws IOException, InterruptedException {
+  private ChangeFilePublisher openFeed() throws IOException, InterruptedException {
     ArchiveContent content = reopenArchive();
     long end = content.getChangeEnd();
     long start = createFeed();
@@ -171,7 +155,7 @@ final class ContinuousBackup {
     // Fails until a new feed starts above the archive, so that a gap always separates two
     // histories.
     acknowledgeChanges(Math.max(start, end));
-    previousFileName =
+    String previousFileName =
         content.getChangeFiles().stream()
             .max(Comparator.comparingLong(ChangeFile::end))
             .map(ChangeFile::formatName)
@@ -182,18 +166,18 @@ final class ContinuousBackup {
       String name =
           new ChangeFile(/* start= */ restorableEnd, /* end= */ start).formatStem()
               + Archive.GAP_SUFFIX;
-      requirePreviousFile().guardTarget().writeFile(name, "");
+      (previousFileName == null ? archive : archive.requireFile(previousFileName))
+          .guardTarget()
+          .writeFile(name, "");
       previousFileName = name;
       printMessage(
           "The changes after %s were not retained. Times are restorable again from the next full backup"
               .formatted(ArchiveContent.formatTime(restorableEnd)));
     }
-    endTimestamp = Math.max(start, end);
-    readTimestamp = endTimestamp;
-    cursors = IntStream.range(0, partCount).mapToObj(this::openCursor).toList();
     printMessage(
         "Copying the changes after %s from the feed %s"
-            .formatted(ArchiveContent.formatTime(readTimestamp), archive.feedName()));
+            .formatted(ArchiveContent.formatTime(Math.max(start, end)), archive.feedName()));
+    return new ChangeFilePublisher(archive, view, previousFileName, Math.max(start, end));
   }
 
   private ArchiveContent reopenArchive() throws IOException {
@@ -253,40 +237,55 @@ final class ContinuousBackup {
     return response.getFeedList().getFeeds(0).getStartTimestamp();
   }
 
-  private void copyNextFile() throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    long nowTimestamp = acknowledgeChanges(endTimestamp);
-    recordDates();
-    view.setPosition(new ArchiveView.Position(archive, endTimestamp, nowTimestamp));
-    fullBackups.renewLease(archive, nowTimestamp);
+  private void copyNextFile(ChangeCollector collector, ChangeFilePublisher publisher)
+      throws IOException, InterruptedException {
     long maxSpan = Timestamps.toInterval(schedule.getMaxFileSpan());
-    var file = new ChangeFile(endTimestamp, Math.min(nowTimestamp, readTimestamp + maxSpan));
-    if (file.end() > readTimestamp) {
-      try (var writer = new ChangeFile.Writer(requirePreviousFile(), file)) {
-        long nextReadTimestamp = copyParts(file, writer);
-        boolean followsChanges = hasRecentChanges;
-        hasRecentChanges = !writer.isEmpty();
-        // A switchover waits for the first file after the last commit.
-        if (hasRecentChanges
-            || followsChanges
-            || previousFileName == null
-            || file.end() - file.start() >= maxSpan) {
-          // The cluster may have returned to old disks during the reads.
-          acknowledgeChanges(endTimestamp);
-          writer.publishFile();
-          endTimestamp = file.end();
-          previousFileName = file.formatName();
-          lastFileNanos = System.nanoTime();
-          view.setPosition(new ArchiveView.Position(archive, endTimestamp, durableTimestamp));
-          view.addFile(file);
-          archive.writeNewestFile(file);
-        }
-        readTimestamp = Math.min(nextReadTimestamp, nowTimestamp);
+    long maxEnd = collector.getEndTimestamp() + maxSpan;
+    long dueNanos = roundNanos + schedule.fileInterval().toNanos();
+    do {
+      if (collector.getEndTimestamp() >= roundTimestamp) {
+        startRound(publisher, dueNanos);
       }
+      collector.requestPages(roundTimestamp);
+      recordDates();
+      publisher.setDurableTimestamp(durableTimestamp);
+      fullBackups.renewLease(archive, durableTimestamp);
+      collectChanges(collector, maxEnd);
+    } while (!collector.isFull()
+        && collector.getEndTimestamp() < maxEnd
+        && roundNanos - dueNanos < 0);
+    long end = collector.getEndTimestamp();
+    // A switchover waits for the first file after the last commit.
+    boolean isNeeded = collector.getSizeBytes() > 0 || lastFileBytes > 0;
+    long span = end - publisher.getSubmittedEnd();
+    if (span == 0) {
+      return;
     }
-    if (file.end() == nowTimestamp) {
-      Thread.sleep(schedule.fileInterval().minusNanos(System.nanoTime() - startNanos));
+    lastFileBytes = collector.getSizeBytes();
+    List<byte[]> pages = collector.takePages();
+    if (isNeeded || !publisher.hasPreviousFile() || span >= maxSpan) {
+      // The cluster may have returned to old disks during the reads.
+      acknowledgeChanges(publisher.getPublishedEnd());
+      publisher.submitFile(end, pages);
+      lastFileNanos = System.nanoTime();
     }
+    if (lastFileBytes >= MAX_FILE_BYTES) {
+      roundTimestamp = durableTimestamp;
+      roundNanos = System.nanoTime();
+    }
+  }
+
+  /** Waits until the next round is due, at dueNanos at the latest, and raises roundTimestamp. */
+  private void startRound(ChangeFilePublisher publisher, long dueNanos)
+      throws IOException, InterruptedException {
+    int roundCount = lastFileBytes >= BUSY_FILE_BYTES ? BUSY_ROUND_COUNT : 1;
+    long intervalNanos =
+        Math.min(schedule.fileInterval().toNanos() / roundCount, dueNanos - roundNanos);
+    while (System.nanoTime() - roundNanos < intervalNanos) {
+      Thread.sleep(Duration.ofNanos(roundNanos + intervalNanos - System.nanoTime()));
+    }
+    roundNanos = System.nanoTime();
+    roundTimestamp = acknowledgeChanges(publisher.getPublishedEnd());
   }
 
   private void recordDates() throws IOException, InterruptedException {
@@ -295,43 +294,28 @@ final class ContinuousBackup {
     dates.recordHistory(archive.guardTarget(), response.getMaintenanceState());
   }
 
-  private Archive requirePreviousFile() {
-    return previousFileName == null ? archive : archive.requireFile(previousFileName);
-  }
-
-  /** Returns a timestamp up to which no change follows file. */
-  private long copyParts(ChangeFile file, ChangeFile.Writer writer)
+  private void collectChanges(ChangeCollector collector, long maxTimestamp)
       throws IOException, InterruptedException {
     try {
-      return Collections.min(
-          ClusterConnection.runTasks(
-              partCount,
-              partCount,
-              part ->
-                  cursors
-                      .get(part)
-                      .copyTransactions(file.end(), durableTimestamp, writer::writeTransactions)));
+      collector.collectChanges(maxTimestamp, roundTimestamp);
     } catch (FeedExpiredException exception) {
-      refusedTimestamp = readTimestamp;
+      refusedTimestamp = collector.getEndTimestamp();
       throw exception;
     }
   }
 
-  private FeedPartCursor openCursor(int part) {
-    return new FeedPartCursor(
-        position -> readPage(position, pageSizers.get(part)),
-        timestamp -> formatPosition(partCount, part, timestamp),
-        readTimestamp);
-  }
-
-  private FeedPage readPage(String position, FeedPageSizer sizer)
-      throws IOException, InterruptedException {
-    var read =
-        ReadFeedRequest.newBuilder()
-            .setName(archive.feedName())
-            .setPosition(position)
-            .setIncludeOutcomes(true);
-    return requireAccepted(connection.readFeedPage(read, sizer)).getFeedPage();
+  private ChangeCollector createCollector(long startTimestamp) {
+    int partCount = FeedPartReader.choosePartCount(connection.getShardCount());
+    List<FeedPartCursor> cursors =
+        IntStream.range(0, partCount)
+            .mapToObj(
+                part ->
+                    new FeedPartCursor(
+                        new FeedPartReader(connection, archive.feedName(), partCount),
+                        timestamp -> formatPosition(partCount, part, timestamp),
+                        startTimestamp))
+            .toList();
+    return new ChangeCollector(cursors, startTimestamp, MAX_FILE_BYTES);
   }
 
   /**

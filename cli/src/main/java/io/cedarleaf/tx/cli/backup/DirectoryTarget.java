@@ -6,13 +6,16 @@ import io.cedarleaf.tx.storage.file.StrictFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
@@ -35,8 +38,40 @@ record DirectoryTarget(Path directory) implements Target {
   @Override
   public List<String> listFilesAfter(String startAfter) throws IOException {
     List<String> names = new ArrayList<>();
+    if (startAfter.isEmpty()) {
+      addFiles(directory, names);
+    } else {
+      addLaterFiles(directory, startAfter, names);
+    }
+    names.removeIf(name -> name.compareTo(startAfter) <= 0);
+    Collections.sort(names);
+    return names;
+  }
+
+  /** Reads only the names of the entries up to startAfter, which can be a week's change files. */
+  private void addLaterFiles(Path parent, String startAfter, List<String> names)
+      throws IOException {
+    String prefix = parent.equals(directory) ? "" : directory.relativize(parent) + "/";
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(parent)) {
+      for (Path entry : entries) {
+        String entryPrefix = prefix + entry.getFileName() + "/";
+        if (startAfter.startsWith(entryPrefix)) {
+          addLaterFiles(entry, startAfter, names);
+        } else if (entryPrefix.compareTo(startAfter) > 0) {
+          addFiles(entry, names);
+        }
+      }
+    } catch (DirectoryIteratorException exception) {
+      throw requireNonNull(exception.getCause());
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      // No file is below parent.
+    }
+  }
+
+  /** Adds the files at and below root to names. */
+  private void addFiles(Path root, List<String> names) throws IOException {
     Files.walkFileTree(
-        directory,
+        root,
         Set.of(FileVisitOption.FOLLOW_LINKS),
         Integer.MAX_VALUE,
         new SimpleFileVisitor<>() {
@@ -62,9 +97,6 @@ record DirectoryTarget(Path directory) implements Target {
                 : super.visitFileFailed(file, failure);
           }
         });
-    names.removeIf(name -> name.compareTo(startAfter) <= 0);
-    Collections.sort(names);
-    return names;
   }
 
   @Override

@@ -1,9 +1,13 @@
 package io.cedarleaf.tx.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the pages of one part of a feed among consecutive change files. It keeps the rest of a
@@ -12,7 +16,13 @@ import java.util.List;
 final class FeedPartCursor {
   /** Reads the part. */
   interface PageSource {
-    FeedPage readPage(String position) throws IOException, InterruptedException;
+    /** Does not block. The page can pass maxTimestamp, but nothing that is read ahead does. */
+    PendingPage requestPage(String position, long maxTimestamp);
+  }
+
+  /** A read in flight. */
+  interface PendingPage {
+    FeedPage waitForPage() throws IOException, InterruptedException;
   }
 
   /** Formats the position that follows every commit up to timestamp. */
@@ -20,22 +30,22 @@ final class FeedPartCursor {
     String formatPosition(long timestamp);
   }
 
-  /** Takes the transactions of one change file. */
-  interface TransactionSink {
-    void writeTransactions(List<FeedTransaction> transactions) throws IOException;
-  }
-
   private final PageSource source;
   private final PositionFormatter formatter;
 
-  /** Read, and not copied yet. At most one page. */
-  private List<FeedTransaction> transactions = List.of();
+  /** Read, and not taken yet. */
+  private final List<FeedTransaction> transactions = new ArrayList<>();
 
   /** Follows transactions. */
   private String position;
 
   /** Every transaction up to this timestamp precedes position. */
   private long resolvedTimestamp;
+
+  private @Nullable PendingPage nextPage;
+
+  /** The durable timestamp when nextPage was requested. */
+  private long durableTimestamp;
 
   FeedPartCursor(PageSource source, PositionFormatter formatter, long startTimestamp) {
     this.source = source;
@@ -44,49 +54,50 @@ final class FeedPartCursor {
     this.resolvedTimestamp = startTimestamp;
   }
 
+  long getResolvedTimestamp() {
+    return resolvedTimestamp;
+  }
+
+  /** Returns a timestamp up to which every transaction has been taken. */
+  long findTakenTimestamp() {
+    return transactions.isEmpty()
+        ? resolvedTimestamp
+        : transactions.getFirst().getCommitTimestamp() - 1;
+  }
+
   /**
-   * Passes the remaining transactions up to maxTimestamp to sink, and returns a timestamp up to
-   * which no other follows.
-   *
-   * @param durableTimestamp at least maxTimestamp. The cluster may lose what is above it unnoticed,
-   *     so the next call reads that again
+   * Starts to read the next page, unless that has begun or would start above durableTimestamp. The
+   * cluster may lose what is above durableTimestamp unnoticed, so a later page reads that again.
    */
-  long copyTransactions(long maxTimestamp, long durableTimestamp, TransactionSink sink)
-      throws IOException, InterruptedException {
-    while (true) {
-      List<FeedTransaction> included = selectUpTo(maxTimestamp);
-      sink.writeTransactions(included);
-      transactions = transactions.subList(included.size(), transactions.size());
-      if (!transactions.isEmpty()) {
-        return transactions.getFirst().getCommitTimestamp() - 1;
-      }
-      if (resolvedTimestamp >= maxTimestamp) {
-        return resolvedTimestamp;
-      }
-      readPage(maxTimestamp, durableTimestamp);
+  void requestPage(long durableTimestamp) {
+    if (nextPage == null && resolvedTimestamp < durableTimestamp) {
+      this.durableTimestamp = durableTimestamp;
+      nextPage = source.requestPage(position, durableTimestamp);
     }
   }
 
-  private void readPage(long maxTimestamp, long durableTimestamp)
-      throws IOException, InterruptedException {
-    FeedPage page = source.readPage(position);
-    transactions = page.getTransactionsList();
+  /** Waits for the requested page, and adds its transactions to those that can be taken. */
+  void receivePage() throws IOException, InterruptedException {
+    FeedPage page = requireNonNull(nextPage).waitForPage();
+    nextPage = null;
+    transactions.addAll(page.getTransactionsList());
     position = page.getPosition();
     resolvedTimestamp = page.getResolvedTimestamp();
     // mutation archive-durable-page: replace condition with `false`
     if (resolvedTimestamp >= durableTimestamp) {
-      transactions = selectUpTo(durableTimestamp);
+      transactions.removeIf(transaction -> transaction.getCommitTimestamp() > durableTimestamp);
       position = formatter.formatPosition(durableTimestamp);
       resolvedTimestamp = durableTimestamp;
     }
-    if (page.getCaughtUp() && resolvedTimestamp < maxTimestamp) {
-      Thread.sleep(ContinuousBackup.POLL_INTERVAL);
-    }
   }
 
-  private List<FeedTransaction> selectUpTo(long timestamp) {
-    return transactions.stream()
-        .takeWhile(transaction -> transaction.getCommitTimestamp() <= timestamp)
-        .toList();
+  /** Removes and returns the transactions up to timestamp. */
+  List<FeedTransaction> takeTransactions(long timestamp) {
+    List<FeedTransaction> taken =
+        transactions.stream()
+            .takeWhile(transaction -> transaction.getCommitTimestamp() <= timestamp)
+            .toList();
+    transactions.subList(0, taken.size()).clear();
+    return taken;
   }
 }

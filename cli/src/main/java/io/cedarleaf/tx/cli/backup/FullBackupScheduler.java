@@ -24,6 +24,8 @@ final class FullBackupScheduler {
   /** That of the full backup in progress, or 0. */
   private volatile long runningSnapshot;
 
+  private long renewalTimestamp;
+
   FullBackupScheduler(
       ArchiveView view,
       ContinuousBackup.Schedule schedule,
@@ -60,8 +62,11 @@ final class FullBackupScheduler {
   /** Keeps other processes from deleting the full backup in progress. */
   void renewLease(Archive archive, long nowTimestamp) throws IOException {
     long snapshot = runningSnapshot;
-    if (snapshot != 0 && nowTimestamp - snapshot > LEASE_INTERVAL / 4) {
+    if (snapshot != 0
+        && nowTimestamp - snapshot > LEASE_INTERVAL / 4
+        && nowTimestamp - renewalTimestamp >= Timestamps.toInterval(schedule.fileInterval())) {
       archive.renewLease(snapshot, nowTimestamp);
+      renewalTimestamp = nowTimestamp;
     }
   }
 

@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.cedarleaf.tx.api.LostValues;
-import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
-import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
@@ -20,9 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +37,7 @@ final class Standby {
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(50);
 
-  /** An idle follower notices a promotion after this many polls. */
-  private static final int MAX_POLL_COUNT = 20;
-
   private static final int MAX_SENDER_COUNT = 64;
-  private static final long MAX_WINDOW_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
-  /** A window with this much content takes no further file. */
-  private static final long TARGET_WINDOW_BYTES = Math.min(64 << 20, MAX_WINDOW_BYTES / 2);
 
   private final ClusterConnection connection;
   private final Archive archive;
@@ -62,8 +49,8 @@ final class Standby {
   /** Held while the shards apply a window, and for good once the process is ending. */
   private final Semaphore windowPermit = new Semaphore(1, /* fair= */ true);
 
-  /** The latest state of each shard. */
-  private List<MaintenanceState> states = List.of();
+  /** The latest state of each shard. A {@link WindowReader} reads it for an error message. */
+  private volatile List<MaintenanceState> states = List.of();
 
   Standby(ClusterConnection connection, Archive archive, PrintWriter errors) {
     if (archive.clusterId().equals(connection.map.getClusterId())) {
@@ -296,19 +283,22 @@ final class Standby {
         "The standby has every commit up to "
             + ArchiveContent.formatTime(summarizeTimestamps().getMin()));
     long nextRetentionNanos = System.nanoTime();
-    while (waitUntilFollowing()) {
-      long start = summarizeTimestamps().getMin();
-      long end = archive.readNewestFile().end();
-      for (int count = 0; count < MAX_POLL_COUNT && end <= start; count++) {
-        Thread.sleep(POLL_INTERVAL);
-        end = archive.readNewestFile().end();
+    try (WindowReader reader = openReader(Long.MAX_VALUE)) {
+      while (waitUntilFollowing()) {
+        long start = summarizeTimestamps().getMin();
+        ChangeWindow window = reader.takeWindow(start);
+        if (window != null) {
+          applyToAllShards(window);
+        }
+        if (System.nanoTime() - nextRetentionNanos >= 0) {
+          copyRetention(start);
+          nextRetentionNanos = System.nanoTime() + RETENTION_INTERVAL.toNanos();
+        }
+        // Otherwise the shards have just returned their states.
+        if (window == null) {
+          states = connection.describeShards();
+        }
       }
-      applyUpTo(end);
-      if (System.nanoTime() - nextRetentionNanos >= 0) {
-        copyRetention(start);
-        nextRetentionNanos = System.nanoTime() + RETENTION_INTERVAL.toNanos();
-      }
-      states = connection.describeShards();
     }
   }
 
@@ -342,44 +332,29 @@ final class Standby {
 
   /** Returns early if a promotion does not permit timestamp. */
   private void applyUpTo(long timestamp) throws IOException, InterruptedException {
-    List<ChangeFile> files = List.of();
-    ExecutorService reader = Executors.newSingleThreadExecutor();
-    Future<ChangeWindow> nextWindow = null;
-    try {
+    try (WindowReader reader = openReader(timestamp)) {
       for (long start = summarizeTimestamps().getMin();
           start < timestamp
               && states.stream().allMatch(state -> permitsTimestamp(state, timestamp));
           start = summarizeTimestamps().getMin()) {
-        if (files.isEmpty() || files.getFirst().start() > start) {
-          files = selectFiles(start, timestamp);
-        }
-        ChangeWindow window =
-            nextWindow == null
-                ? readWindow(files, start, timestamp)
-                : ClusterConnection.waitForResult(nextWindow);
-        long end = window.getEndTimestamp();
-        List<ChangeFile> laterFiles = files.stream().dropWhile(file -> file.end() <= end).toList();
-        // A follower that is behind reads the next window while the shards apply this one.
-        nextWindow =
-            end >= timestamp || laterFiles.isEmpty()
-                ? null
-                : reader.submit(() -> readWindow(laterFiles, end, timestamp));
-        windowPermit.acquire();
-        try {
-          states =
-              ClusterConnection.runTasks(
-                  states.size(), MAX_SENDER_COUNT, shard -> applyWindow(shard, window));
-        } finally {
-          windowPermit.release();
-        }
-        files = laterFiles;
-        if (nextWindow != null && summarizeTimestamps().getMin() != end) {
-          nextWindow.cancel(true);
-          nextWindow = null;
-        }
+        applyToAllShards(requireNonNull(reader.takeWindow(start)));
       }
+    }
+  }
+
+  private WindowReader openReader(long maxTimestamp) {
+    return new WindowReader(
+        archive, connection.getShardMap(), this::selectFiles, maxTimestamp, errors);
+  }
+
+  private void applyToAllShards(ChangeWindow window) throws IOException, InterruptedException {
+    windowPermit.acquire();
+    try {
+      states =
+          ClusterConnection.runTasks(
+              states.size(), MAX_SENDER_COUNT, shard -> applyWindow(shard, window));
     } finally {
-      reader.shutdownNow();
+      windowPermit.release();
     }
   }
 
@@ -412,32 +387,6 @@ final class Standby {
     throw new IOException(message);
   }
 
-  /** Reads whole files, so that it returns no change of a damaged one. */
-  private ChangeWindow readWindow(List<ChangeFile> files, long start, long end) throws IOException {
-    var window = new ChangeWindow(connection.getShardMap(), start, end, MAX_WINDOW_BYTES);
-    long covered = start;
-    for (ChangeFile file : files) {
-      if (covered >= window.getEndTimestamp()
-          || (covered > start && window.getSizeBytes() >= TARGET_WINDOW_BYTES)) {
-        break;
-      }
-      // Where two files overlap, only the earlier one counts.
-      long fileStart = covered;
-      file.readTransactions(
-          archive,
-          transaction -> {
-            // mutation standby-overlap: replace condition with `true`
-            if (transaction.getCommitTimestamp() > fileStart) {
-              printLostValues(transaction);
-              window.addTransaction(transaction);
-            }
-          });
-      covered = Math.max(covered, file.end());
-    }
-    window.limitEnd(covered);
-    return window;
-  }
-
   private MaintenanceState applyWindow(int shard, ChangeWindow window) throws InterruptedException {
     Restorer restorer = createRestorer();
     MaintenanceState state = states.get(shard);
@@ -452,14 +401,6 @@ final class Standby {
       }
     }
     return state;
-  }
-
-  private void printLostValues(FeedTransaction transaction) {
-    for (Change change : transaction.getChangesList()) {
-      if (change.getValueLost()) {
-        printMessage("Skipped a lost value of " + LostValues.formatKey(change.getKey()));
-      }
-    }
   }
 
   private boolean hasPassed(@Nullable Long maxTimestamp) {

@@ -786,7 +786,7 @@ class ArchiveTest {
     String previousName = new ChangeFile(100, 110).formatName();
     var file = new ChangeFile(110, 120);
     try (var writer = new ChangeFile.Writer(archive.requireFile(previousName), file)) {
-      writer.writeTransactions(List.of(createAdd(115)));
+      writer.writeFrame(ChangeFile.encodePage(List.of(createAdd(115))));
       archive.target().deleteFile(previousName);
       assertThatThrownBy(writer::publishFile).hasMessageContaining(previousName + " is missing");
     }
@@ -901,7 +901,9 @@ class ArchiveTest {
   private void writeChanges(long start, long end, FeedTransaction... transactions)
       throws IOException {
     try (var writer = new ChangeFile.Writer(archive, new ChangeFile(start, end))) {
-      writer.writeTransactions(List.of(transactions));
+      if (transactions.length > 0) {
+        writer.writeFrame(ChangeFile.encodePage(List.of(transactions)));
+      }
       writer.publishFile();
     }
     archive.writeNewestFile(new ChangeFile(start, end));

@@ -13,11 +13,14 @@ import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.fake.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import org.junit.jupiter.api.Test;
 
 /** A feed without a consumer, on a shard whose follower has a small disk. */
 class DeadConsumerTest extends ScriptedTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[20_000]);
+  private static final long CAPACITY_BYTES = 24_000_000;
 
   @Test
   void feedExpiresBeforeAFollowersDiskRefusesSaves() {
@@ -46,6 +49,34 @@ class DeadConsumerTest extends ScriptedTest {
     Request read =
         Request.newBuilder().setReadFeed(ReadFeedRequest.newBuilder().setName("dead")).build();
     assertThat(execute(read).getRefusal().getCode()).isEqualTo(RefusalCode.FEED_EXPIRED);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "retention-write-rate",
+      rule = "A feed expires by the time that is left on a disk at its current write rate.")
+  void feedExpiresBeforeFastWritesFillTheDisk() {
+    startCluster(3, 1);
+    cluster.waitFor(
+        client.getFeeds().create(CreateFeedRequest.newBuilder().setName("dead").build()));
+    cluster.runFor(SECOND.multipliedBy(150));
+    MemoryDirectory files = cluster.getNode(2).getDisk().logs().getFirst();
+    // One reserve is a tenth of this disk, and 12 s of the writes.
+    files.setCapacityBytes(CAPACITY_BYTES);
+    long usedBytes = CAPACITY_BYTES / 10;
+    while (getFeed().getState() == FeedState.FEED_STATE_ACTIVE) {
+      for (int count = 0; count < 10; count++) {
+        overwriteNote();
+        cluster.runFor(SECOND.dividedBy(10));
+      }
+      // The simulated store takes no space, and the log's own size must not count twice.
+      usedBytes += 10L * VALUE.size();
+      files.setForeignBytes(0);
+      files.setForeignBytes(usedBytes - (CAPACITY_BYTES - files.getAvailableBytes()));
+    }
+
+    long remainingBytes = CAPACITY_BYTES - CAPACITY_BYTES / 10 - usedBytes;
+    assertThat(remainingBytes / (10L * VALUE.size())).as("remaining seconds").isBetween(45L, 60L);
   }
 
   private long overwriteNote() {

@@ -40,6 +40,7 @@ class SimulationTest {
           "slow_commit",
           "split_handover_cancelled",
           "feed_expired",
+          "pin_expired",
           "bulk_read_delayed",
           "large_record_dropped",
           "unknown_record_dropped");

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.maintenance.FeedExpirer;
+import io.cedarleaf.tx.transaction.maintenance.RetentionLimit;
 import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -90,6 +91,10 @@ final class Sweeper {
     long horizon = lifetimes.findMaxTimestamp(lifetime);
     for (Pin pin : leadership.state.maintenance.pins.copyRows()) {
       long deadline = pin.getExpiryHorizon() + Timestamps.toInterval(lifetime);
+      // mutation pin-disk-space: replace condition with `false`
+      if (RetentionLimit.isExceeded(leadership, pin.getSnapshot(), oracleTimestamp)) {
+        releasePin(pin);
+      }
       // mutation lifetime-pin-jump: replace condition with `false`
       if (!lifetimes.hasEnded(pin.getStartTimestamp(), deadline)) {
         horizon = Math.min(horizon, pin.getExpiryHorizon());
@@ -99,6 +104,13 @@ final class Sweeper {
         > Timestamps.toInterval(lifetime) / HORIZON_STEP_DIVISOR) {
       leadership.proposals.proposeLazily(Command.newBuilder().setAdvanceHorizon(horizon), _ -> {});
     }
+  }
+
+  /** Like the release by its backup, whose next page is then refused. */
+  private void releasePin(Pin pin) {
+    leadership.proposals.propose(
+        Command.newBuilder().setPin(pin.toBuilder().clearExpiryHorizon()),
+        _ -> leadership.context.countEvent(Event.PIN_EXPIRED));
   }
 
   /** Rotates through a long list, so that aborts which cannot be applied yet delay no others. */

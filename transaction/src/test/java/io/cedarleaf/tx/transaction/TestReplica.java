@@ -39,6 +39,8 @@ final class TestReplica implements ReplicatedLog {
 
   DataLoss lastLoss = DataLoss.getDefaultInstance();
   DiskShortage diskShortage;
+  int remainingDiskSeconds = AMPLE_DISK_SECONDS;
+  boolean isCollectionPaused;
   List<Integer> voterIds;
   final MemoryStore rows = new MemoryStore();
   final ReplicaStore store;
@@ -140,6 +142,9 @@ final class TestReplica implements ReplicatedLog {
             getClass().getClassLoader(),
             new Class<?>[] {ShardStore.class},
             (_, method, arguments) -> {
+              if (isCollectionPaused && method.getName().equals("collectGarbage")) {
+                return null;
+              }
               if (method.getName().equals(heldLoadMethod)) {
                 if (heldLoadMethod.equals("loadHead")) {
                   heldLoads.add(
@@ -203,8 +208,8 @@ final class TestReplica implements ReplicatedLog {
   }
 
   @Override
-  public boolean isRetentionSpaceLow() {
-    return diskShortage != null;
+  public int getRemainingDiskSeconds() {
+    return diskShortage != null ? 0 : remainingDiskSeconds;
   }
 
   @Override

@@ -164,12 +164,11 @@ public final class NodeLoop implements AutoCloseable {
             replicasByGroup.values(),
             leader ->
                 transactions.updateLeader(leader.getShard(), leader.getNodeId(), leader.getTerm()));
-    snapshotSender = new SnapshotSender(context, frameBatcher, disk.getRepairPacer());
+    snapshotSender = new SnapshotSender(context, frameBatcher);
     var exporter = new ReplicaExporter(context, disk);
     snapshotReceiver = new SnapshotReceiver(context, disk, frameBatcher, exporter, replicasByGroup);
     var compactor = new LogCompactor(context, disk, replicasByGroup.values());
-    var comparator =
-        new ReplicaComparator(context, frameBatcher, disk.getRepairPacer(), replicasByGroup);
+    var comparator = new ReplicaComparator(context, frameBatcher, replicasByGroup);
     scrubber = new ScrubComponent(context, environment, disk);
     balancer =
         new LeaderBalancer(
@@ -459,7 +458,7 @@ public final class NodeLoop implements AutoCloseable {
   private void tick() {
     TickTimer timer = context.getTimer();
     context.schedule(timer.beginTick(context.getNowNanos()), this::tick);
-    disk.updateRepairPacer();
+    disk.publishWriteRate();
     context.getEntryMemory().updateReservation(disk.getLog().getBacklogBytes(), getIntentBytes());
     for (LoopComponent component : components) {
       component.tick(timer.getTickNumber());

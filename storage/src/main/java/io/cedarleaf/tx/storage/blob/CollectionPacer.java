@@ -1,34 +1,49 @@
 package io.cedarleaf.tx.storage.blob;
 
 /**
- * Spreads the collector's work over time. At speed 1, the collector passes over files as fast as
- * writes fill new ones, and by IDLE_BYTES_PER_SECOND faster.
+ * Spreads a collector's work over time. At speed 1, the collector passes over bytes or rows as fast
+ * as they are written, and by idleRate faster.
  */
-final class CollectionPacer {
-  private static final double IDLE_BYTES_PER_SECOND = 16 << 20;
+public final class CollectionPacer {
+  /**
+   * The least limit for the speed. Above 1, a collection outruns the writes, and so always ends.
+   */
+  private static final double MIN_SPEED_LIMIT = 1.5;
+
   private static final double AVERAGING_SECONDS = 10;
   private static final double NANOS_PER_SECOND = 1e9;
 
-  private double writeBytesPerSecond;
-  private long lastWrittenBytes;
+  private final double idleRate;
+  private double writeRate;
+  private long lastWrittenCount;
   private long lastNanos;
   private boolean hasUpdate;
 
-  /** writtenBytes is the total so far, without the collector's own copies. */
-  void updateWriteRate(long nowNanos, long writtenBytes) {
+  /** idleRate is per second, in the unit of all counts. */
+  public CollectionPacer(double idleRate) {
+    this.idleRate = idleRate;
+  }
+
+  /** Returns the highest speed at which garbage may be freed at a loop's backgroundSpeed. */
+  public static double computeSpeedLimit(double backgroundSpeed) {
+    // mutation collection-outruns-writes: replace statement with `return backgroundSpeed;`
+    return Math.max(MIN_SPEED_LIMIT, backgroundSpeed);
+  }
+
+  /** writtenCount is the total so far, without the collector's own writes. */
+  public void updateWriteRate(long nowNanos, long writtenCount) {
     if (hasUpdate) {
       double elapsedSeconds = (nowNanos - lastNanos) / NANOS_PER_SECOND;
-      double recentBytes =
-          writeBytesPerSecond * AVERAGING_SECONDS + (double) (writtenBytes - lastWrittenBytes);
-      writeBytesPerSecond = recentBytes / (AVERAGING_SECONDS + elapsedSeconds);
+      double recentCount =
+          writeRate * AVERAGING_SECONDS + (double) (writtenCount - lastWrittenCount);
+      writeRate = recentCount / (AVERAGING_SECONDS + elapsedSeconds);
     }
     hasUpdate = true;
     lastNanos = nowNanos;
-    lastWrittenBytes = writtenBytes;
+    lastWrittenCount = writtenCount;
   }
 
-  long computeDelayNanos(double fileBytes, double speed) {
-    return (long)
-        (NANOS_PER_SECOND * fileBytes / (speed * (writeBytesPerSecond + IDLE_BYTES_PER_SECOND)));
+  public long computeDelayNanos(double collectedCount, double speed) {
+    return (long) (NANOS_PER_SECOND * collectedCount / (speed * (writeRate + idleRate)));
   }
 }

@@ -53,6 +53,7 @@ public final class CollectionScheduler {
   private void submitStep() {
     isStepRequested = false;
     long nowNanos = environment.getNowNanos();
+    collector.limitSpeed(environment.getBackgroundSpeed());
     backgroundTasks.submitTask(
         () -> {
           OptionalLong delayNanos = collector.runStep(nowNanos);

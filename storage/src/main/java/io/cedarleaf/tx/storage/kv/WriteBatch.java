@@ -178,6 +178,18 @@ public final class WriteBatch {
     addBytes(source, 0, source.sizeBytes);
   }
 
+  /** Returns the number of deletions if isDeletion, and otherwise that of the puts. */
+  public int countWrites(boolean isDeletion) {
+    int count = 0;
+    for (int position = 0; position < sizeBytes; position = getNextPosition(position)) {
+      Operation operation = getOperation(position);
+      if (isDeletion == (operation == Operation.DELETE || operation == Operation.DELETE_RANGE)) {
+        count++;
+      }
+    }
+    return count;
+  }
+
   /** Makes room for additionalBytes in one step, which spares the copies of a gradual growth. */
   public void reserveBytes(int additionalBytes) {
     buffer.checkLimit(Math.addExact(sizeBytes, additionalBytes));

@@ -95,6 +95,7 @@ final class AsyncStore {
   private final WorkerGroup flushWorker;
   private final CollectionScheduler collection;
   private final GarbageLocations garbageLocations;
+  private final DeletionSchedule deletionSchedule;
   private final AtomicLong submittedBytes = new AtomicLong();
   private final WriteBatchPool writeBatches = new WriteBatchPool();
   private final SerialLoadQueue serialLoads;
@@ -118,6 +119,7 @@ final class AsyncStore {
     backgroundTasks = new BackgroundTasks(environment);
     store = new BlobStore(base, backgroundTasks);
     garbageLocations = new GarbageLocations(base::getWriteBufferBytes);
+    deletionSchedule = new DeletionSchedule(environment);
     pointWorkers = WorkerGroup.createWithPriority(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
     flushWorker = new WorkerGroup(backgroundTasks, 1);
@@ -149,6 +151,10 @@ final class AsyncStore {
 
   GarbageLocations getGarbageLocations() {
     return garbageLocations;
+  }
+
+  DeletionSchedule getDeletionSchedule() {
+    return deletionSchedule;
   }
 
   /** Runs a query that reads a few rows. */
@@ -364,6 +370,7 @@ final class AsyncStore {
     Batch batch = firstBatch;
     while (batch != null) {
       if (!batch.writes.isEmpty()) {
+        deletionSchedule.recordWrites(batch.writes);
         store.write(batch.writes);
         submittedBytes.addAndGet(-batch.writes.getSizeBytes());
       }

@@ -178,11 +178,13 @@ final class GarbageCollector {
         deletes -> {
           collecting = !stopped && !deletes.isEmpty();
           collectedHorizon = deletes.isEmpty() ? sweep.horizon : collectedHorizon;
+          long pacedNanos = store.getDeletionSchedule().chargeDeletes(deletes);
           if (collecting) {
             store.openWrites().addWrites(deletes);
             boolean isDiskFull =
                 !Use.NEW_DATA.hasRoom(store.getBlobs().getBlobOptions().directory(), 0);
-            environment.schedule(isDiskFull ? FULL_DISK_DELAY_NANOS : STEP_DELAY_NANOS, nextStep);
+            long minDelayNanos = isDiskFull ? FULL_DISK_DELAY_NANOS : STEP_DELAY_NANOS;
+            environment.schedule(Math.max(minDelayNanos, pacedNanos), nextStep);
           } else if (stepWrites.getCapacityBytes() > MAX_RETAINED_STEP_BYTES) {
             stepWrites = new WriteBatch();
           }

@@ -601,6 +601,11 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
+  public long getCollectedHorizon() {
+    return collector.getCollectedHorizon();
+  }
+
+  @Override
   public void loadCheckpoint(Consumer<Optional<SnapshotMetadata>> callback) {
     record Stored(
         Optional<SnapshotMetadata> checkpoint,

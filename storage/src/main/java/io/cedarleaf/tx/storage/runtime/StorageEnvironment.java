@@ -29,6 +29,14 @@ public interface StorageEnvironment {
     executeInBackground(task);
   }
 
+  /**
+   * Returns how fast work that no commit waits for may run, as a multiple of the loop's write rate.
+   * It is infinite while the loop has time. Called on the loop.
+   */
+  default double getBackgroundSpeed() {
+    return Double.POSITIVE_INFINITY;
+  }
+
   /** Returns whether pools overwrite released memory, which exposes a view that outlives it. */
   default boolean poisonsMemory() {
     return false;

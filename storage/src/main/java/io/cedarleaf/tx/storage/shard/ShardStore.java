@@ -305,4 +305,7 @@ public interface ShardStore extends SplitStore {
    * happens in the background.
    */
   void collectGarbage(long horizon, long tombstoneHorizon);
+
+  /** Returns the horizon of the last collection that this object has completed, or 0. */
+  long getCollectedHorizon();
 }

@@ -52,25 +52,7 @@ class BlobCollectorTest extends BlobFixture {
 
   @Test
   void spreadsTheCopiesOfALargeDeletionOverSmallSteps() throws IOException {
-    var options = new BlobOptions(directory, /* minBlobBytes= */ 12, /* fileBytes= */ 4 << 20);
-    KeyValueStore base =
-        Reflection.newProxy(
-            KeyValueStore.class,
-            (_, method, arguments) ->
-                switch (method.getName()) {
-                  case "getBlobOptions" -> options;
-                  case "getWriteBufferBytes" -> 1L << 20;
-                  default -> method.invoke(disk, arguments);
-                });
-    store = new BlobStore(base, new BackgroundTasks(environment));
-    ByteString value = ByteString.copyFrom(new byte[16 << 10]);
-    for (long row = 0; row < 2_048; row++) {
-      store.write(new WriteBatch().addPut(Table.DATA, createKey(row), value));
-      if (row % 4 != 0) {
-        store.write(new WriteBatch().addDelete(Table.DATA, createKey(row)));
-      }
-    }
-    store.flush();
+    writeAndDeleteLargeValues();
 
     var copiedBytesByWindow = new HashMap<Long, Long>();
     for (boolean hasWork = true; hasWork; ) {
@@ -82,6 +64,24 @@ class BlobCollectorTest extends BlobFixture {
 
     assertThat(getEventCount("byte_relocated")).isGreaterThanOrEqualTo(3 << 20);
     assertThat(Collections.max(copiedBytesByWindow.values())).isLessThanOrEqualTo(768 << 10);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "blob-collection-yields",
+      rule = "A loop that lags spreads the collection of blobs, also on a nearly full disk.")
+  void freesSpaceAtTheSpeedLimitOfALaggingLoop() throws IOException {
+    writeAndDeleteLargeValues();
+    directory.setCapacityBytes(getFileBytes() + (6 << 20));
+    store.getCollector().limitSpeed(/* backgroundSpeed= */ 0.5);
+    long startNanos = nowNanos;
+
+    while (getEventCount("byte_relocated") < 3 << 20) {
+      assertThat(runCollectionStep()).isTrue();
+    }
+
+    // Those copies free 9 MiB, and the limit is 24 MiB/s. A search for a file can take 250 ms.
+    assertThat(Duration.ofNanos(nowNanos - startNanos).toMillis()).isBetween(375L, 750L);
   }
 
   @Test
@@ -235,6 +235,29 @@ class BlobCollectorTest extends BlobFixture {
     restartedEnvironment.runUntilIdle();
 
     assertThat(getFileBytes()).isLessThan(initialBytes * 3 / 4);
+  }
+
+  /** Leaves 32 MiB of files, of which a quarter is live. */
+  private void writeAndDeleteLargeValues() throws IOException {
+    var options = new BlobOptions(directory, /* minBlobBytes= */ 12, /* fileBytes= */ 4 << 20);
+    KeyValueStore base =
+        Reflection.newProxy(
+            KeyValueStore.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getBlobOptions" -> options;
+                  case "getWriteBufferBytes" -> 1L << 20;
+                  default -> method.invoke(disk, arguments);
+                });
+    store = new BlobStore(base, new BackgroundTasks(environment));
+    ByteString value = ByteString.copyFrom(new byte[16 << 10]);
+    for (long row = 0; row < 2_048; row++) {
+      store.write(new WriteBatch().addPut(Table.DATA, createKey(row), value));
+      if (row % 4 != 0) {
+        store.write(new WriteBatch().addDelete(Table.DATA, createKey(row)));
+      }
+    }
+    store.flush();
   }
 
   /** Returns deletions of the new rows that name their blobs. */

@@ -17,6 +17,7 @@ public final class TestEnvironment implements StorageEnvironment {
   private final List<Throwable> fatalErrors = new ArrayList<>();
   private final NodeMemoryBudget budget = new NodeMemoryBudget(1L << 30);
   private long nowNanos;
+  private double backgroundSpeed = Double.POSITIVE_INFINITY;
 
   public TestEnvironment(Random random) {
     this.random = random;
@@ -55,6 +56,15 @@ public final class TestEnvironment implements StorageEnvironment {
   @Override
   public NodeMemoryBudget getMemoryBudget() {
     return budget;
+  }
+
+  @Override
+  public double getBackgroundSpeed() {
+    return backgroundSpeed;
+  }
+
+  public void setBackgroundSpeed(double speed) {
+    backgroundSpeed = speed;
   }
 
   public void advanceMillis(long millis) {

@@ -5,7 +5,6 @@ import io.cedarleaf.tx.transaction.proto.FeedCommand;
 import io.cedarleaf.tx.transaction.proto.FeedExpiries;
 import io.cedarleaf.tx.transaction.proto.FeedRecord;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.FeedTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.time.Duration;
@@ -55,10 +54,8 @@ public final class FeedExpirer {
 
   /** Expires the feeds that hold the horizon for too long, or on a disk that has no room for it. */
   public void expireFeeds(long oracleTimestamp) {
-    long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
     Map<String, Long> deadlines = new HashMap<>();
     for (FeedRecord feed : table.listActiveFeeds()) {
-      long lag = oracleTimestamp - FeedTable.getReleasedTimestamp(feed);
       int maxLagSeconds = feed.getOptions().getMaxLagSeconds();
       if (FeedTable.getReleasedTimestamp(feed)
           < leadership
@@ -75,7 +72,8 @@ public final class FeedExpirer {
         }
       }
       // mutation feed-disk-space: replace condition with `false`
-      if (lag > lifetime && leadership.log.isRetentionSpaceLow()) {
+      if (RetentionLimit.isExceeded(
+          leadership, FeedTable.getReleasedTimestamp(feed), oracleTimestamp)) {
         proposeExpiry(feed, "a disk had no space for the changes that were not acknowledged");
       }
     }

@@ -52,6 +52,7 @@ public enum Event {
   TIMESTAMP_RELAY_TIMED_OUT("tick_relay_timed_out"),
   TIMESTAMP_OFFSET_OVERFLOWED("tick_offset_overflowed"),
   FEED_EXPIRED,
+  PIN_EXPIRED,
   FEED_STORE_READ,
   BULK_READ_DELAYED,
   CALL_RESENT,

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a state machine knows of its Raft replica. */
 public interface ReplicatedLog {
+  /** Even a starved node frees the space of released history in this time. */
+  int AMPLE_DISK_SECONDS = 60;
+
   long getTerm();
 
   /** Returns the leader's node ID, or -1 if it is unknown. */
@@ -60,9 +63,12 @@ public interface ReplicatedLog {
     return null;
   }
 
-  /** Returns whether a voter has too little disk space to retain history for a change feed. */
-  default boolean isRetentionSpaceLow() {
-    return false;
+  /**
+   * Returns the least time until the disk of a voter refuses new data, if it keeps its write rate
+   * and frees nothing. The result is at most AMPLE_DISK_SECONDS.
+   */
+  default int getRemainingDiskSeconds() {
+    return AMPLE_DISK_SECONDS;
   }
 
   /**

@@ -31,6 +31,7 @@ public final class LoopContext implements StorageEnvironment {
   private final EntryPool entryPool;
   private final EntryMemory entryMemory;
   private final TickTimer timer = new TickTimer();
+  private final BackgroundPacer backgroundPacer = new BackgroundPacer();
   private ClusterMap map;
   private ShardMap shardMap;
   private NodeGrid grid;
@@ -147,6 +148,15 @@ public final class LoopContext implements StorageEnvironment {
 
   public TickTimer getTimer() {
     return timer;
+  }
+
+  public BackgroundPacer getBackgroundPacer() {
+    return backgroundPacer;
+  }
+
+  @Override
+  public double getBackgroundSpeed() {
+    return backgroundPacer.getSpeed();
   }
 
   public BufferPool getBufferPool() {

@@ -42,7 +42,7 @@ public final class CatchUpPacer {
   }
 
   /** Returns the limit in bytes per second, which applies while this pacer is active. */
-  long getRate() {
+  private long getRate() {
     return (long) Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * writeBytesPerSecond);
   }
 

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop.disk;
 
+import static io.cedarleaf.tx.transaction.runtime.ReplicatedLog.AMPLE_DISK_SECONDS;
+
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.storage.file.DiskBudget;
@@ -8,6 +10,7 @@ import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +24,8 @@ public final class DiskSpaceMonitor {
   /** Below this many reserves, the log's measurement of each second is too old. */
   private static final int FREQUENT_RESERVE_COUNT = 8;
 
-  /** Leaves one reserve for the writes that arrive while the released history is collected. */
-  private static final int RETENTION_RESERVE_COUNT = 2;
+  /** About 10 s, so that the burst after a stall costs no feed its history. */
+  private static final int WRITE_RATE_TICKS = 1_000;
 
   /** Heartbeats, votes and the entries of an idle group are smaller. */
   // mutation disk-full-catch-up: replace `4 << 10` with `1 << 30`
@@ -41,6 +44,7 @@ public final class DiskSpaceMonitor {
   private long lastAvailableBytes;
   private boolean hasCapacityLimit;
   private long catchUpBytes;
+  private double writeBytesPerSecond;
   private long lastLogMeasurementBytes = -1;
 
   DiskSpaceMonitor(
@@ -71,9 +75,23 @@ public final class DiskSpaceMonitor {
     return hasCapacityLimit;
   }
 
-  /** Returns whether a change feed must not keep garbage from being collected. */
-  public boolean isRetentionSpaceLow() {
-    return reserveBytes > 0 && lastAvailableBytes < RETENTION_RESERVE_COUNT * reserveBytes;
+  /** Call it in each tick, with the rate at which this loop writes its log. */
+  void recordWriteRate(double bytesPerSecond) {
+    double nodeBytesPerSecond = bytesPerSecond * context.getIdentity().loopCount();
+    writeBytesPerSecond += (nodeBytesPerSecond - writeBytesPerSecond) / WRITE_RATE_TICKS;
+  }
+
+  /** See {@link ReplicatedLog#getRemainingDiskSeconds}. */
+  public int getRemainingSeconds() {
+    if (reserveBytes == 0) {
+      return AMPLE_DISK_SECONDS;
+    }
+    // Writes may rise at any time, so even an idle disk is short of space below two reserves.
+    // mutation retention-write-rate: replace `writeBytesPerSecond` with `0`
+    double bytesPerSecond =
+        Math.max(writeBytesPerSecond, (double) reserveBytes / AMPLE_DISK_SECONDS);
+    long roomBytes = lastAvailableBytes - Use.NEW_DATA.computeFloorBytes(reserveBytes);
+    return Math.clamp((long) (roomBytes / bytesPerSecond), 0, AMPLE_DISK_SECONDS);
   }
 
   public long getReserveBytes() {

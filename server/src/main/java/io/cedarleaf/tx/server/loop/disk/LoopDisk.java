@@ -39,7 +39,6 @@ public final class LoopDisk implements AutoCloseable {
   private final InstallSpace installSpace;
   private final LogLimits logLimits;
   private final CatchUpPacer catchUpPacer;
-  private final RepairPacer repairPacer = new RepairPacer();
   private final DiskSpaceMonitor spaceMonitor;
   private final IdleDiskProbe idleProbe;
   private final Queue<Runnable> durabilityCallbacks = new ArrayDeque<>();
@@ -128,14 +127,14 @@ public final class LoopDisk implements AutoCloseable {
     return catchUpPacer;
   }
 
-  public RepairPacer getRepairPacer() {
-    return repairPacer;
-  }
-
   /** Must be called once per tick. */
-  public void updateRepairPacer() {
-    repairPacer.recordTick(
-        context.getTimer().getLagNanos(), catchUpPacer.isActive() ? catchUpPacer.getRate() : 0);
+  public void publishWriteRate() {
+    double bytesPerSecond = catchUpPacer.isActive() ? catchUpPacer.getWriteRate() : 0;
+    spaceMonitor.recordWriteRate(bytesPerSecond);
+    context
+        .getBackgroundPacer()
+        .recordTick(
+            context.getTimer().getLagNanos(), bytesPerSecond, spaceMonitor.getRemainingSeconds());
   }
 
   public LogLimits getLogLimits() {

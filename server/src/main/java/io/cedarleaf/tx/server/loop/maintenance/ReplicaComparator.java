@@ -11,7 +11,6 @@ import io.cedarleaf.tx.server.loop.context.LoopComponent;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
-import io.cedarleaf.tx.server.loop.disk.RepairPacer;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.replica.PeerReports;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
@@ -95,7 +94,6 @@ public final class ReplicaComparator implements LoopComponent {
   private final LoopContext context;
   private final ScrubOptions options;
   private final FrameBatcher frameBatcher;
-  private final RepairPacer pacer;
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private @Nullable LedRound ledRound;
   private long roundCount;
@@ -103,11 +101,7 @@ public final class ReplicaComparator implements LoopComponent {
   private long nextCheckRoundNanos;
 
   public ReplicaComparator(
-      LoopContext context,
-      FrameBatcher frameBatcher,
-      RepairPacer pacer,
-      Map<Integer, ReplicaDriver> replicasByGroup) {
-    this.pacer = pacer;
+      LoopContext context, FrameBatcher frameBatcher, Map<Integer, ReplicaDriver> replicasByGroup) {
     this.context = context;
     this.options = context.getOptions().scrub();
     this.frameBatcher = frameBatcher;
@@ -477,7 +471,8 @@ public final class ReplicaComparator implements LoopComponent {
     long startNanos = ended.deadlineNanos() - ROUND_TIMEOUT_NANOS;
     long rateNanos =
         context.getNodeResources().checkRate().addWork(sizeBytes, getCheckRate(), startNanos);
-    return rateNanos + Math.max(0, pacer.addWork(sizeBytes, startNanos) - rateNanos);
+    return rateNanos
+        + Math.max(0, context.getBackgroundPacer().addWork(sizeBytes, startNanos) - rateNanos);
   }
 
   private int computeExtraSliceCount() {

@@ -197,12 +197,15 @@ public final class LeaderBalancer implements LoopComponent {
             && !raft.isRecovering()
             && !replica.isQuarantined()
             && !hasUnappliedBacklog(replica);
+    int diskSeconds = disk.getSpaceMonitor().getRemainingSeconds();
+    boolean isSpaceLow = diskSeconds < ReplicaDriver.AMPLE_DISK_SECONDS;
     ReplicaReport report =
         ReplicaReport.newBuilder()
             .setGroup(replica.getGroup())
             .setIndex(replica.getCompletedIndex())
             .setDiskSpace(disk.getSpaceMonitor().getSpace())
-            .setRetentionSpaceLow(disk.getSpaceMonitor().isRetentionSpaceLow())
+            .setRetentionSpaceLow(isSpaceLow)
+            .setRemainingDiskSeconds(isSpaceLow ? diskSeconds : 0)
             .setDiskBlocked(isDiskBlocked)
             .setOnlyLoadsBlocked(disk.areOnlyLoadsBlocked())
             .setAcceptsLeadership(

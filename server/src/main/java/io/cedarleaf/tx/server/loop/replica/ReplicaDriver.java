@@ -345,11 +345,13 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   @Override
-  public boolean isRetentionSpaceLow() {
-    return disk.getSpaceMonitor().isRetentionSpaceLow()
-        || getVoterIds().stream()
-            .filter(nodeId -> peerReports.hasCurrentReport(nodeId, context.getNowNanos()))
-            .anyMatch(nodeId -> peerReports.getReport(nodeId).getRetentionSpaceLow());
+  public int getRemainingDiskSeconds() {
+    return getVoterIds().stream()
+        .filter(nodeId -> peerReports.hasCurrentReport(nodeId, context.getNowNanos()))
+        .map(peerReports::getReport)
+        .filter(ReplicaReport::getRetentionSpaceLow)
+        .mapToInt(ReplicaReport::getRemainingDiskSeconds)
+        .reduce(disk.getSpaceMonitor().getRemainingSeconds(), Math::min);
   }
 
   /** See {@code DiskSpaceMonitor.acceptsRecord} and {@link EntryMemory#acceptsRecord}. */

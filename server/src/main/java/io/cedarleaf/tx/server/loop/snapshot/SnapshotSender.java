@@ -7,7 +7,6 @@ import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.loop.context.SharedRate;
-import io.cedarleaf.tx.server.loop.disk.RepairPacer;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
@@ -17,7 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +37,9 @@ public final class SnapshotSender implements LoopComponent {
   private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** A transfer that has not waited for the pacer for this long is limited by something else. */
+  private static final long PACED_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final int MIN_CHUNKS_PER_SECOND = 4;
 
   private record Request(ReplicaDriver replica, int targetId, long term) {
@@ -48,6 +50,10 @@ public final class SnapshotSender implements LoopComponent {
           && !replica.isClosed()
           && !replica.isDamaged()
           && !replica.isQuarantined();
+    }
+
+    boolean canExportRows() {
+      return replica.isRunning() && replica.getSalvager().mayReplaceRows(targetId);
     }
 
     /** Returns false if the group's commits wait for the target. */
@@ -68,13 +74,11 @@ public final class SnapshotSender implements LoopComponent {
 
   private final LoopContext context;
   private final FrameBatcher frameBatcher;
-  private final RepairPacer pacer;
   // Raft has at most one current request per group and follower.
   private final List<Request> queuedRequests = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
 
-  public SnapshotSender(LoopContext context, FrameBatcher frameBatcher, RepairPacer pacer) {
-    this.pacer = pacer;
+  public SnapshotSender(LoopContext context, FrameBatcher frameBatcher) {
     this.context = context;
     this.frameBatcher = frameBatcher;
   }
@@ -85,9 +89,9 @@ public final class SnapshotSender implements LoopComponent {
     queuedRequests.add(new Request(replica, targetId, term));
   }
 
+  /** Returns false for a queued request, which a new leader can repeat at no cost. */
   public boolean isSending(ReplicaDriver replica) {
-    return Stream.concat(queuedRequests.stream(), transfers.stream().map(Transfer::getRequest))
-        .anyMatch(request -> request.replica() == replica);
+    return transfers.stream().anyMatch(transfer -> transfer.request.replica() == replica);
   }
 
   private void receiveStatus(SnapshotMessage message) {
@@ -118,19 +122,27 @@ public final class SnapshotSender implements LoopComponent {
       if (!request.isCurrent()) {
         iterator.remove();
         request.reportResult(false);
-      } else if (transfers.size() < MAX_TRANSFER_COUNT
-          && request.replica().isRunning()
-          && request.replica().getSalvager().mayReplaceRows(request.targetId())) {
+      } else if (hasRoomForTransfer(request) && request.canExportRows()) {
         iterator.remove();
-        transfers.add(new Transfer(request));
+        transfers.add(new Transfer(request, OptionalLong.empty()));
       }
     }
+  }
+
+  /**
+   * Transfers that share the pacer's rate would each take longer, and so retain and then send more
+   * of the log. So another one starts only once the running ones have left some of that rate.
+   */
+  private boolean hasRoomForTransfer(Request request) {
+    // mutation repair-serial-transfers: replace `!request.yieldsToSaves()` with `true`
+    return transfers.size() < MAX_TRANSFER_COUNT
+        && (!request.yieldsToSaves() || transfers.stream().noneMatch(Transfer::isPaced));
   }
 
   /** Releases the storage snapshots of running transfers. */
   @Override
   public void close() {
-    transfers.forEach(Transfer::closeExports);
+    transfers.forEach(transfer -> transfer.export.close());
   }
 
   private long getMoveRate() {
@@ -152,27 +164,33 @@ public final class SnapshotSender implements LoopComponent {
     private long lastResendNanos = lastStatusNanos;
     private long nextReadNanos = startNanos;
     private long readStartNanos;
+    private long pacedEndNanos = startNanos;
+    private long readBytes;
+    private boolean isVerifying;
     private boolean accepted;
-    private ReplicaStore.@Nullable Export verification;
 
-    Transfer(Request request) {
+    /** verifiedBytes is the size of the rows that an earlier transfer has verified. */
+    Transfer(Request request, OptionalLong verifiedBytes) {
       this.request = request;
       ReplicaDriver replica = request.replica();
       replica.writeCheckpoint();
       export = replica.getStore().openExport();
       snapshotIndex = replica.getCheckpointIndex();
       holdLaterEntries();
-      send(
-          SnapshotMessage.newBuilder()
-              .setOffer(
-                  SnapshotOffer.newBuilder()
-                      .setTerm(request.term())
-                      .setLossTerm(replica.getLastLoss().getTerm())
-                      .setMetadata(replica.getRaft().getAppliedMetadata())));
+      if (request.yieldsToSaves() && Double.isFinite(context.getBackgroundSpeed())) {
+        pacedEndNanos += PACED_NANOS;
+      }
+      SnapshotOffer.Builder offer =
+          SnapshotOffer.newBuilder()
+              .setTerm(request.term())
+              .setLossTerm(replica.getLastLoss().getTerm())
+              .setMetadata(replica.getRaft().getAppliedMetadata());
+      verifiedBytes.ifPresent(offer::setVerifiedBytes);
+      send(SnapshotMessage.newBuilder().setOffer(offer));
     }
 
-    Request getRequest() {
-      return request;
+    boolean isPaced() {
+      return context.getNowNanos() - pacedEndNanos < 0;
     }
 
     void receiveStatus(SnapshotMessage message) {
@@ -195,7 +213,9 @@ public final class SnapshotSender implements LoopComponent {
 
     void checkTimeouts() {
       long nowNanos = context.getNowNanos();
-      holdLaterEntries();
+      if (!isVerifying) {
+        holdLaterEntries();
+      }
       SnapshotMessage oldest = unacknowledged.peek();
       if (nowNanos - nextReadNanos < 0) {
         lastProgressNanos = nowNanos;
@@ -235,40 +255,28 @@ public final class SnapshotSender implements LoopComponent {
       frameBatcher.send(request.targetId(), message);
     }
 
-    void closeExports() {
-      export.close();
-      if (verification != null) {
-        verification.close();
-      }
-    }
-
     private void startVerification() {
       lastStatusNanos = context.getNowNanos();
-      if (verification == null) {
-        verification = request.replica().getStore().openExport();
-        verifyChunks(verification, 0);
-      }
+      isVerifying = !accepted;
+      readNextChunk();
     }
 
-    /** Reads rows to their end, and then repeats the offer as verified. */
-    private void verifyChunks(ReplicaStore.Export rows, long verifiedBytes) {
-      rows.readChunk(
-          context.getOptions().snapshotChunkBytes(),
-          chunk -> {
-            context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
-            lastProgressNanos = context.getNowNanos();
-            if (!chunk.isEmpty()) {
-              verifyChunks(rows, verifiedBytes + chunk.size());
-              return;
-            }
-            rows.close();
-            if (!accepted) {
-              SnapshotMessage.Builder offer = unacknowledged.remove().toBuilder();
-              offer.getOfferBuilder().setVerifiedBytes(verifiedBytes);
-              unacknowledged.add(offer.build());
-              frameBatcher.send(request.targetId(), unacknowledged.element());
-            }
-          });
+    /**
+     * After the last chunk, a new transfer offers the current rows as verified. An export retains
+     * every replaced value, so two short ones take half the disk space of a long one.
+     */
+    private void verifyChunk(ByteString chunk) {
+      finishRead(chunk);
+      lastProgressNanos = context.getNowNanos();
+      readBytes += chunk.size();
+      if (!chunk.isEmpty()) {
+        readNextChunk();
+      } else if (request.isCurrent() && request.canExportRows()) {
+        export.close();
+        transfers.set(transfers.indexOf(this), new Transfer(request, OptionalLong.of(readBytes)));
+      } else {
+        finishTransfer(false);
+      }
     }
 
     /** After the transfer, the receiver gets twice its duration to catch up from the log. */
@@ -279,6 +287,10 @@ public final class SnapshotSender implements LoopComponent {
     }
 
     private void handleAcknowledgment(long sequence) {
+      // The export has lost its first rows, so a late acceptance of the offer cannot be served.
+      if (isVerifying) {
+        return;
+      }
       accepted = true;
       lastStatusNanos = context.getNowNanos();
       while (!unacknowledged.isEmpty() && unacknowledged.getFirst().getSequence() < sequence) {
@@ -290,31 +302,40 @@ public final class SnapshotSender implements LoopComponent {
     }
 
     private void readNextChunk() {
-      if (!accepted
-          || reading
-          || exhausted
-          || unacknowledged.size() >= WINDOW_SIZE
-          || unacknowledged.stream().mapToLong(sent -> sent.getChunk().size()).sum() >= WINDOW_BYTES
-          || context.getNowNanos() - nextReadNanos < 0) {
+      if (reading
+          || context.getNowNanos() - nextReadNanos < 0
+          || !(isVerifying || isWindowOpen())) {
         return;
       }
       reading = true;
       readStartNanos = context.getNowNanos();
       long maxBytes = context.getOptions().snapshotChunkBytes();
-      if (request.isThrottled()) {
+      if (request.isThrottled() && !isVerifying) {
         maxBytes = Math.min(maxBytes, Math.max(1, getMoveRate() / MIN_CHUNKS_PER_SECOND));
       }
-      export.readChunk((int) maxBytes, this::sendChunk);
+      export.readChunk((int) maxBytes, isVerifying ? this::verifyChunk : this::sendChunk);
     }
 
-    private void sendChunk(ByteString chunk) {
+    private boolean isWindowOpen() {
+      return accepted
+          && !exhausted
+          && unacknowledged.size() < WINDOW_SIZE
+          && unacknowledged.stream().mapToLong(sent -> sent.getChunk().size()).sum() < WINDOW_BYTES;
+    }
+
+    /** Sets the time of the next read, after one for the verification or for the receiver. */
+    private void finishRead(ByteString chunk) {
       context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
       reading = false;
-      exhausted = chunk.isEmpty();
-      send(SnapshotMessage.newBuilder().setChunk(chunk));
-      nextReadNanos =
-          request.yieldsToSaves() ? pacer.addWork(chunk.size(), readStartNanos) : readStartNanos;
-      if (request.isThrottled()) {
+      nextReadNanos = readStartNanos;
+      // mutation repair-verification-yields: insert `if (isVerifying) { return; }`
+      if (request.yieldsToSaves()) {
+        nextReadNanos = context.getBackgroundPacer().addWork(chunk.size(), readStartNanos);
+      }
+      if (nextReadNanos - context.getNowNanos() > 0) {
+        pacedEndNanos = nextReadNanos + PACED_NANOS;
+      }
+      if (request.isThrottled() && !isVerifying) {
         SharedRate moveRate = context.getNodeResources().snapshotRate();
         long moveNanos = moveRate.addWork(chunk.size(), getMoveRate(), readStartNanos);
         nextReadNanos += Math.max(0, moveNanos - nextReadNanos);
@@ -322,6 +343,12 @@ public final class SnapshotSender implements LoopComponent {
       if (nextReadNanos - context.getNowNanos() > 0) {
         context.countEvent(LoopEvent.SNAPSHOT_THROTTLED);
       }
+    }
+
+    private void sendChunk(ByteString chunk) {
+      exhausted = chunk.isEmpty();
+      send(SnapshotMessage.newBuilder().setChunk(chunk));
+      finishRead(chunk);
       readNextChunk();
     }
 
@@ -341,7 +368,7 @@ public final class SnapshotSender implements LoopComponent {
 
     private void finishTransfer(boolean installed) {
       transfers.remove(this);
-      closeExports();
+      export.close();
       context.countEvent(installed ? LoopEvent.SNAPSHOT_SENT : LoopEvent.SNAPSHOT_SEND_FAILED);
       request.reportResult(installed);
     }

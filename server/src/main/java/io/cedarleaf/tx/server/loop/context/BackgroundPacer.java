@@ -1,0 +1,62 @@
+package io.cedarleaf.tx.server.loop.context;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+
+/**
+ * Makes the background work of a loop yield to its saves: snapshots, their verification,
+ * comparisons and the collection of garbage. That work runs on other threads, but takes the same
+ * cores. So its speed, a multiple of the loop's write rate, falls as the loop's ticks become late.
+ * See journal/background-pacing.md.
+ */
+public final class BackgroundPacer {
+  /** The timer of an idle loop is up to this late. */
+  private static final long IDLE_LAG_NANOS = MILLISECONDS.toNanos(1);
+
+  /** The further lag at which the speed is 1. */
+  private static final double UNIT_LAG_NANOS = MILLISECONDS.toNanos(3);
+
+  /** With ample disk space. A repair ends under any overload. */
+  private static final double MIN_SPEED = 0.5;
+
+  /** Speed 1 for a loop with few writes. */
+  private static final double MIN_UNIT_BYTES_PER_SECOND = 8 << 20;
+
+  private static final int SMOOTHING_TICKS = 32;
+
+  private final SharedRate rate = new SharedRate();
+  private long meanLagNanos;
+  private double speed = Double.POSITIVE_INFINITY;
+  private double unitBytesPerSecond;
+
+  /**
+   * Call it in each tick.
+   *
+   * @param writeBytesPerSecond the log's rate, or 0 on a loop without load
+   * @param diskSeconds the time until the disk is full, up to AMPLE_DISK_SECONDS
+   */
+  public void recordTick(long lagNanos, double writeBytesPerSecond, int diskSeconds) {
+    // A snapshot retains space until it ends, and a collection frees it.
+    double minSpeed = MIN_SPEED * ReplicatedLog.AMPLE_DISK_SECONDS / Math.max(1, diskSeconds);
+    meanLagNanos += (lagNanos - meanLagNanos) / SMOOTHING_TICKS;
+    unitBytesPerSecond = Math.max(MIN_UNIT_BYTES_PER_SECOND, writeBytesPerSecond);
+    // mutation repair-yields: replace `writeBytesPerSecond == 0` with `true`
+    speed =
+        writeBytesPerSecond == 0 || meanLagNanos <= IDLE_LAG_NANOS
+            ? Double.POSITIVE_INFINITY
+            : Math.max(minSpeed, UNIT_LAG_NANOS / (meanLagNanos - IDLE_LAG_NANOS));
+  }
+
+  /** Returns infinity while the loop has no load, or its ticks are on time. */
+  public double getSpeed() {
+    return speed;
+  }
+
+  /** Counts a read of sizeBytes that began at startNanos. Returns when the next may begin. */
+  public long addWork(long sizeBytes, long startNanos) {
+    return Double.isInfinite(speed)
+        ? startNanos
+        : rate.addWork(sizeBytes, (long) (speed * unitBytesPerSecond), startNanos);
+  }
+}

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A node returns with old data under a steady load, and needs a snapshot of every shard. */
@@ -34,15 +35,15 @@ class RepairUnderLoadTest extends ScriptedTest {
 
     long maxChunkCount = 0;
     while (!cluster.getNode(RETURNING_ID).isReady()) {
-      assertThat(phases).hasSizeLessThan(60);
+      assertThat(phases).hasSizeLessThan(300);
       long startCount = getEventCount("snapshot_chunk_read");
-      phases.add(load.runPhase(SAVE_RATE, 1_000));
+      phases.add(load.runPhase(SAVE_RATE, 200));
       maxChunkCount = Math.max(maxChunkCount, getEventCount("snapshot_chunk_read") - startCount);
     }
     load.waitUntilIdle();
 
-    // Two senders with 4 MiB/s each read 16 chunks a second.
-    assertThat(maxChunkCount).isBetween(8L, 24L);
+    // At the lowest speed, each of the two senders reads 1.6 chunks in a phase.
+    assertThat(maxChunkCount).isBetween(2L, 10L);
     assertThat(getEventCount("snapshot_sent")).isGreaterThanOrEqualTo(SHARD_COUNT);
     assertThat(getEventCount("snapshot_send_failed")).isZero();
     assertThat(phases).extracting(Phase::getFailedCount).containsOnly(0L);
@@ -51,7 +52,7 @@ class RepairUnderLoadTest extends ScriptedTest {
   @Test
   @DetectsMutation(
       name = "repair-serial-transfers",
-      rule = "A loop whose background rate is used up sends one snapshot at a time.")
+      rule = "A node whose background rate is used up sends one snapshot at a time.")
   void sendsOneSnapshotAfterAnother() {
     MeteredLoad load = restartNodeUnderLoad();
 
@@ -67,6 +68,9 @@ class RepairUnderLoadTest extends ScriptedTest {
 
   private MeteredLoad restartNodeUnderLoad() {
     startCluster(3, SHARD_COUNT);
+    // The node flushes these rows, so it accepts only verified snapshots.
+    IntStream.range(0, SHARD_COUNT).forEach(this::commitAdd);
+    cluster.runFor(Duration.ofSeconds(35));
     cluster.getNode(RETURNING_ID).cutPower();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       writeValues(shard);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads all rows of a group but its checkpoint from a snapshot, table by table. */
 final class GroupExport implements ReplicaStore.Export {
-  private static final int ROW_OVERHEAD_BYTES = 16;
+  static final int ROW_OVERHEAD_BYTES = 16;
 
   private final GroupKeys keys;
   private final AsyncStore store;

@@ -19,6 +19,15 @@ public interface ReplicaStore extends ShardStore {
     void close();
   }
 
+  /** One pass over the rows of a group. Between its steps it holds nothing, and retains no file. */
+  interface Verification {
+    /**
+     * Reads about maxBytes of further rows, and passes their size to callback, which is 0 at the
+     * end. One call at a time. If a row is damaged, callback never runs.
+     */
+    void verifyRows(int maxBytes, Consumer<Long> callback);
+  }
+
   /**
    * Must complete before the first write. Without a checkpoint the group is empty: the rows of an
    * interrupted install, or of entries applied before the first checkpoint, are deleted.
@@ -30,6 +39,8 @@ public interface ReplicaStore extends ShardStore {
 
   /** Captures the writes made so far. Call it directly after writeCheckpoint. */
   Export openExport();
+
+  Verification startVerification();
 
   /**
    * Hashes about maxBytes of the replicated rows from start on, as they are at this call. Call it

@@ -646,6 +646,11 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
+  public Verification startVerification() {
+    return new GroupVerification(keys, store);
+  }
+
+  @Override
   public void computeDigest(SlicePosition start, long maxBytes, Consumer<SliceDigest> callback) {
     store.loadOrdered(
         keys.createEnd(),

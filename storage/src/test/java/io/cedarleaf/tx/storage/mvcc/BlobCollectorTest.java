@@ -74,14 +74,17 @@ class BlobCollectorTest extends BlobFixture {
     writeAndDeleteLargeValues();
     directory.setCapacityBytes(getFileBytes() + (6 << 20));
     store.getCollector().limitSpeed(/* backgroundSpeed= */ 0.5);
+    while (getEventCount("byte_relocated") == 0) {
+      assertThat(runCollectionStep()).isTrue();
+    }
     long startNanos = nowNanos;
 
     while (getEventCount("byte_relocated") < 3 << 20) {
       assertThat(runCollectionStep()).isTrue();
     }
 
-    // Those copies free 9 MiB, and the limit is 24 MiB/s. A search for a file can take 250 ms.
-    assertThat(Duration.ofNanos(nowNanos - startNanos).toMillis()).isBetween(375L, 750L);
+    // Those copies free 9 MiB, and the limit is 24 MiB/s.
+    assertThat(Duration.ofNanos(nowNanos - startNanos).toMillis()).isBetween(350L, 420L);
   }
 
   @Test

@@ -7,8 +7,8 @@ import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 /**
  * Makes the background work of a loop yield to its saves: snapshots, their verification,
  * comparisons and the collection of garbage. That work runs on other threads, but takes the same
- * cores. So its speed, a multiple of the loop's write rate, falls as the loop's ticks become late.
- * See journal/background-pacing.md.
+ * cores. So its speed, a multiple of the write rate, falls as the loop's ticks become late. See
+ * journal/background-pacing.md.
  */
 public final class BackgroundPacer {
   /** The timer of an idle loop is up to this late. */
@@ -20,20 +20,25 @@ public final class BackgroundPacer {
   /** With ample disk space. A repair ends under any overload. */
   private static final double MIN_SPEED = 0.5;
 
-  /** Speed 1 for a loop with few writes. */
+  /** Speed 1 for a node with few writes. */
   private static final double MIN_UNIT_BYTES_PER_SECOND = 8 << 20;
 
   private static final int SMOOTHING_TICKS = 32;
 
-  private final SharedRate rate = new SharedRate();
+  private final SharedRate rate;
   private long meanLagNanos;
   private double speed = Double.POSITIVE_INFINITY;
   private double unitBytesPerSecond;
 
+  /** All loops of a node share rate, so that one transfer can use all of it. */
+  BackgroundPacer(SharedRate rate) {
+    this.rate = rate;
+  }
+
   /**
    * Call it in each tick.
    *
-   * @param writeBytesPerSecond the log's rate, or 0 on a loop without load
+   * @param writeBytesPerSecond that of the node's logs, or 0 on a loop without load
    * @param diskSeconds the time until the disk is full, up to AMPLE_DISK_SECONDS
    */
   public void recordTick(long lagNanos, double writeBytesPerSecond, int diskSeconds) {

@@ -31,7 +31,7 @@ public final class LoopContext implements StorageEnvironment {
   private final EntryPool entryPool;
   private final EntryMemory entryMemory;
   private final TickTimer timer = new TickTimer();
-  private final BackgroundPacer backgroundPacer = new BackgroundPacer();
+  private final BackgroundPacer backgroundPacer;
   private ClusterMap map;
   private ShardMap shardMap;
   private NodeGrid grid;
@@ -56,6 +56,7 @@ public final class LoopContext implements StorageEnvironment {
     this.entryPool = new EntryPool(bufferPool);
     this.entryMemory =
         new EntryMemory(options.raft(), environment.getMemoryBudget(), identity.loopCount());
+    this.backgroundPacer = new BackgroundPacer(environment.getNodeResources().backgroundRate());
     this.options = options;
     this.fileVersion = Upgrades.getPreparedVersion(map);
     this.environment = environment;

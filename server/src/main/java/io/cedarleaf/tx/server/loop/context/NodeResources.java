@@ -1,16 +1,30 @@
 package io.cedarleaf.tx.server.loop.context;
 
 import io.cedarleaf.tx.storage.file.DiskBudget;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What the loops of one node share, besides memory.
  *
+ * @param backgroundRate paces the reads of each loop's {@link BackgroundPacer}
+ * @param pacedTransferCount the number of snapshots that use up backgroundRate
  * @param snapshotRate paces the snapshots for learners
  * @param checkRate paces the comparisons that moves wait for
  */
 public record NodeResources(
-    DiskBudget diskBudget, SharedRate snapshotRate, SharedRate checkRate, LoopVersions versions) {
+    DiskBudget diskBudget,
+    SharedRate backgroundRate,
+    AtomicInteger pacedTransferCount,
+    SharedRate snapshotRate,
+    SharedRate checkRate,
+    LoopVersions versions) {
   public NodeResources() {
-    this(new DiskBudget(), new SharedRate(), new SharedRate(), new LoopVersions());
+    this(
+        new DiskBudget(),
+        new SharedRate(),
+        new AtomicInteger(),
+        new SharedRate(),
+        new SharedRate(),
+        new LoopVersions());
   }
 }

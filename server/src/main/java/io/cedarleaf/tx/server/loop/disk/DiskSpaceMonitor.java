@@ -75,10 +75,9 @@ public final class DiskSpaceMonitor {
     return hasCapacityLimit;
   }
 
-  /** Call it in each tick, with the rate at which this loop writes its log. */
+  /** Call it in each tick, with the rate at which the node writes its logs. */
   void recordWriteRate(double bytesPerSecond) {
-    double nodeBytesPerSecond = bytesPerSecond * context.getIdentity().loopCount();
-    writeBytesPerSecond += (nodeBytesPerSecond - writeBytesPerSecond) / WRITE_RATE_TICKS;
+    writeBytesPerSecond += (bytesPerSecond - writeBytesPerSecond) / WRITE_RATE_TICKS;
   }
 
   /** See {@link ReplicatedLog#getRemainingDiskSeconds}. */

@@ -129,7 +129,11 @@ public final class LoopDisk implements AutoCloseable {
 
   /** Must be called once per tick. */
   public void publishWriteRate() {
-    double bytesPerSecond = catchUpPacer.isActive() ? catchUpPacer.getWriteRate() : 0;
+    // The loops of a node have about the same rate.
+    double bytesPerSecond =
+        catchUpPacer.isActive()
+            ? catchUpPacer.getWriteRate() * context.getIdentity().loopCount()
+            : 0;
     spaceMonitor.recordWriteRate(bytesPerSecond);
     context
         .getBackgroundPacer()

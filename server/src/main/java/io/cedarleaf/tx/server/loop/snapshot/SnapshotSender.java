@@ -131,18 +131,19 @@ public final class SnapshotSender implements LoopComponent {
 
   /**
    * Transfers that share the pacer's rate would each take longer, and so retain and then send more
-   * of the log. So another one starts only once the running ones have left some of that rate.
+   * of the log and of the replaced values. So another one starts only once those of all loops have
+   * left some of that rate.
    */
   private boolean hasRoomForTransfer(Request request) {
     // mutation repair-serial-transfers: replace `!request.yieldsToSaves()` with `true`
     return transfers.size() < MAX_TRANSFER_COUNT
-        && (!request.yieldsToSaves() || transfers.stream().noneMatch(Transfer::isPaced));
+        && (!request.yieldsToSaves() || context.getNodeResources().pacedTransferCount().get() == 0);
   }
 
   /** Releases the storage snapshots of running transfers. */
   @Override
   public void close() {
-    transfers.forEach(transfer -> transfer.export.close());
+    transfers.forEach(Transfer::close);
   }
 
   private long getMoveRate() {
@@ -165,8 +166,9 @@ public final class SnapshotSender implements LoopComponent {
     private long nextReadNanos = startNanos;
     private long readStartNanos;
     private long pacedEndNanos = startNanos;
+    private boolean isPaced;
     private long readBytes;
-    private boolean isVerifying;
+    private ReplicaStore.@Nullable Verification verification;
     private boolean accepted;
 
     /** verifiedBytes is the size of the rows that an earlier transfer has verified. */
@@ -178,7 +180,7 @@ public final class SnapshotSender implements LoopComponent {
       snapshotIndex = replica.getCheckpointIndex();
       holdLaterEntries();
       if (request.yieldsToSaves() && Double.isFinite(context.getBackgroundSpeed())) {
-        pacedEndNanos += PACED_NANOS;
+        markPaced(startNanos);
       }
       SnapshotOffer.Builder offer =
           SnapshotOffer.newBuilder()
@@ -187,10 +189,6 @@ public final class SnapshotSender implements LoopComponent {
               .setMetadata(replica.getRaft().getAppliedMetadata());
       verifiedBytes.ifPresent(offer::setVerifiedBytes);
       send(SnapshotMessage.newBuilder().setOffer(offer));
-    }
-
-    boolean isPaced() {
-      return context.getNowNanos() - pacedEndNanos < 0;
     }
 
     void receiveStatus(SnapshotMessage message) {
@@ -213,9 +211,10 @@ public final class SnapshotSender implements LoopComponent {
 
     void checkTimeouts() {
       long nowNanos = context.getNowNanos();
-      if (!isVerifying) {
+      if (verification == null) {
         holdLaterEntries();
       }
+      setPaced(nowNanos - pacedEndNanos < 0);
       SnapshotMessage oldest = unacknowledged.peek();
       if (nowNanos - nextReadNanos < 0) {
         lastProgressNanos = nowNanos;
@@ -255,25 +254,29 @@ public final class SnapshotSender implements LoopComponent {
       frameBatcher.send(request.targetId(), message);
     }
 
+    /** An export retains every replaced value, so none stays open during the verification. */
     private void startVerification() {
       lastStatusNanos = context.getNowNanos();
-      isVerifying = !accepted;
-      readNextChunk();
+      if (verification == null && !accepted) {
+        export.close();
+        verification = request.replica().getStore().startVerification();
+        readNextChunk();
+      }
     }
 
-    /**
-     * After the last chunk, a new transfer offers the current rows as verified. An export retains
-     * every replaced value, so two short ones take half the disk space of a long one.
-     */
-    private void verifyChunk(ByteString chunk) {
-      finishRead(chunk);
+    /** After the last step, a new transfer offers the current rows as verified. */
+    private void finishVerificationStep(long sizeBytes) {
+      if (!transfers.contains(this)) {
+        return;
+      }
+      finishRead(sizeBytes);
       lastProgressNanos = context.getNowNanos();
-      readBytes += chunk.size();
-      if (!chunk.isEmpty()) {
+      readBytes += sizeBytes;
+      if (sizeBytes > 0) {
         readNextChunk();
       } else if (request.isCurrent() && request.canExportRows()) {
-        export.close();
         transfers.set(transfers.indexOf(this), new Transfer(request, OptionalLong.of(readBytes)));
+        close();
       } else {
         finishTransfer(false);
       }
@@ -287,8 +290,8 @@ public final class SnapshotSender implements LoopComponent {
     }
 
     private void handleAcknowledgment(long sequence) {
-      // The export has lost its first rows, so a late acceptance of the offer cannot be served.
-      if (isVerifying) {
+      // The export is closed, so a late acceptance of the offer cannot be served.
+      if (verification != null) {
         return;
       }
       accepted = true;
@@ -304,16 +307,20 @@ public final class SnapshotSender implements LoopComponent {
     private void readNextChunk() {
       if (reading
           || context.getNowNanos() - nextReadNanos < 0
-          || !(isVerifying || isWindowOpen())) {
+          || (verification == null && !isWindowOpen())) {
         return;
       }
       reading = true;
       readStartNanos = context.getNowNanos();
       long maxBytes = context.getOptions().snapshotChunkBytes();
-      if (request.isThrottled() && !isVerifying) {
+      if (verification != null) {
+        verification.verifyRows((int) maxBytes, this::finishVerificationStep);
+        return;
+      }
+      if (request.isThrottled()) {
         maxBytes = Math.min(maxBytes, Math.max(1, getMoveRate() / MIN_CHUNKS_PER_SECOND));
       }
-      export.readChunk((int) maxBytes, isVerifying ? this::verifyChunk : this::sendChunk);
+      export.readChunk((int) maxBytes, this::sendChunk);
     }
 
     private boolean isWindowOpen() {
@@ -324,20 +331,20 @@ public final class SnapshotSender implements LoopComponent {
     }
 
     /** Sets the time of the next read, after one for the verification or for the receiver. */
-    private void finishRead(ByteString chunk) {
+    private void finishRead(long sizeBytes) {
       context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
       reading = false;
       nextReadNanos = readStartNanos;
-      // mutation repair-verification-yields: insert `if (isVerifying) { return; }`
+      // mutation repair-verification-yields: insert `if (verification != null) { return; }`
       if (request.yieldsToSaves()) {
-        nextReadNanos = context.getBackgroundPacer().addWork(chunk.size(), readStartNanos);
+        nextReadNanos = context.getBackgroundPacer().addWork(sizeBytes, readStartNanos);
       }
       if (nextReadNanos - context.getNowNanos() > 0) {
-        pacedEndNanos = nextReadNanos + PACED_NANOS;
+        markPaced(nextReadNanos);
       }
-      if (request.isThrottled() && !isVerifying) {
+      if (request.isThrottled() && verification == null) {
         SharedRate moveRate = context.getNodeResources().snapshotRate();
-        long moveNanos = moveRate.addWork(chunk.size(), getMoveRate(), readStartNanos);
+        long moveNanos = moveRate.addWork(sizeBytes, getMoveRate(), readStartNanos);
         nextReadNanos += Math.max(0, moveNanos - nextReadNanos);
       }
       if (nextReadNanos - context.getNowNanos() > 0) {
@@ -345,10 +352,27 @@ public final class SnapshotSender implements LoopComponent {
       }
     }
 
+    private void markPaced(long timeNanos) {
+      pacedEndNanos = timeNanos + PACED_NANOS;
+      setPaced(true);
+    }
+
+    private void setPaced(boolean value) {
+      if (isPaced != value) {
+        isPaced = value;
+        context.getNodeResources().pacedTransferCount().addAndGet(value ? 1 : -1);
+      }
+    }
+
+    void close() {
+      export.close();
+      setPaced(false);
+    }
+
     private void sendChunk(ByteString chunk) {
       exhausted = chunk.isEmpty();
       send(SnapshotMessage.newBuilder().setChunk(chunk));
-      finishRead(chunk);
+      finishRead(chunk.size());
       readNextChunk();
     }
 
@@ -368,7 +392,7 @@ public final class SnapshotSender implements LoopComponent {
 
     private void finishTransfer(boolean installed) {
       transfers.remove(this);
-      export.close();
+      close();
       context.countEvent(installed ? LoopEvent.SNAPSHOT_SENT : LoopEvent.SNAPSHOT_SEND_FAILED);
       request.reportResult(installed);
     }

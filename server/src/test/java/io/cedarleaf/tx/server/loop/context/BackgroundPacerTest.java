@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class BackgroundPacerTest {
   private static final long WRITE_RATE = 20 << 20;
 
-  private final BackgroundPacer pacer = new BackgroundPacer();
+  private final BackgroundPacer pacer = new BackgroundPacer(new SharedRate());
   private long nowNanos;
   private int diskSeconds = ReplicatedLog.AMPLE_DISK_SECONDS;
 

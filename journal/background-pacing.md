@@ -1,3 +1,52 @@
 # Background work yields to saves
 
-**Questions for real machines.** Which threads take the cores when a zone returns, and when a feed expires? How soon does an expiry free space? The simulation has neither cores that threads share nor RocksDB.
+**Problem.** At the peak rate, a zone's return failed more saves than its loss ([H331](bugs/H331-returning-zone-fails-saves.md)), and the collection after a feed's expiry overloaded all nodes at once ([H332](bugs/H332-lagging-feed-fills-disk.md)).
+In both, work that nobody waits for ran as fast as it could, on the cores of the event loops.
+
+**Questions for real machines.** Which threads take the cores? How soon does an expiry free space? Do 15 machines at 40,000 saves/s then fail no save? The simulation has neither cores that threads share nor RocksDB.
+
+## Method
+
+Virtual four-core servers in three zones, each with 12 replicas and a disk of 8 GiB, under `cedarleaf` at 8,000 saves/s for each three servers, with a continuous backup. The network is a tunnel that takes about one core of each server.
+Each run created a feed without a consumer, waited for its expiry, and then stopped a zone for 45 s. That is longer than the log of such a disk lasts, so every shard needed a snapshot. The exploratory runs had six servers.
+
+## What the old code did
+
+One run of 87b29500 on six servers. CPU time is in percent of a core, for the mean server that stayed up.
+
+| Phase | Store's background threads | Loops ran | Loops waited for a core | Commit p99, ms | Least free space, GiB | Failed saves |
+|---|---:|---:|---:|---:|---:|---:|
+| The feed holds the horizon, so nothing is collected | 8 | 85 | 86 | 170 | 1.8 | 0 |
+| The 16 s after its expiry | 66 | 69 | 114 | 1,958 | 1.55 | 0 |
+| A zone is down | 48 | 83 | 91 | 290 to 830 | 2.3 | 0 |
+| It returns | 110 | 64 | 113 | Timeouts | **0.7** | **481,818** |
+
+So the causes that were found by reading were right, but incomplete:
+
+1. The verification ran unpaced, for up to eight shards on each node. No snapshot was sent in the first 45 s.
+2. The overload made loops hand over their leaders, and each handover discarded a verification or a snapshot. 29 transfers failed.
+3. **An export retains every blob file that existed at its start.** So nothing was freed while transfers ran, the free space fell by 40 MB/s, and the last 240,000 failures came while a disk was at its reserve.
+
+## The rule
+
+`BackgroundPacer` turns the lag of a loop's ticks into one *speed*, a multiple of the write rate. It replaces `RepairPacer`, which was either off or at 1.5.
+
+| Decision | Why |
+|---|---|
+| The speed is 3 ms divided by the lag above 1 ms | A formula has no state to oscillate or to recover. The constants are guesses that keep the old speed of 1.5 at about the old threshold |
+| It is a multiple of the write rate, and not a share of the time | A backlog of garbage is proportional to the writes, so a floor of 1.5 proves that a collection ends |
+| Snapshots have a floor of 0.5 | [The earlier floor](repair-pacing.md) assumed that a snapshot must outrun the writes. Only the catch-up after it must, and that keeps its 1.5 |
+| The floor rises as the disk's [remaining time](history-retention.md) falls below a minute | A slow snapshot costs space, and `DISK_FULL` fails more saves than a late loop |
+| Garbage collection counts rows, against the rows written | Each deleted row was written once, so this also covers trims, folds and change rows. A fixed price in bytes would fall behind small rows |
+| Blob collection counts freed bytes | It must pass faster over fuller files to free as much |
+| A node sends one snapshot at a time while that uses up the rate | An export retains the writes of its duration. Four that share a rate retain four times as much, and a handover discards all four |
+| The verification opens a new view for each step, and the snapshot's export opens only after it | It needs no consistent view, and so retains no file. The price: rows written behind its cursor are not verified before the receiver erases its own |
+
+## Tried, and not kept
+
+| Idea | Result |
+|---|---|
+| A nice value of 10 for the store's background threads and compactions, where no core is reserved | On two of four servers in one run. Their loops waited for a core for 80 to 100% of a core, and the others' for 70 to 108%. No gain |
+| One snapshot at a time for each loop, with the verification reading an export | Both loops retained their files for 35 s at a time, and the free space fell from 2.5 to 0.9 GiB. That run also had a starved host, so its failed saves say nothing |
+| One schedule for snapshots and the log's catch-up | Not built. A follower that always lags could starve a snapshot, or the reverse |
+| Advance the horizon gradually on the leader | Not built. Each replica has its own load, and deleted data would stay readable longer |

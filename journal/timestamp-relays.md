@@ -1,5 +1,7 @@
 # Timestamp relays
 
+Since [timestamp-latency.md](timestamp-latency.md), only clusters of over 72 nodes have relay nodes.
+
 ## Problem
 
 Every event loop asked the oracle's leader and one follower for ticks, with two requests in flight while it

@@ -6,6 +6,8 @@ import io.cedarleaf.tx.simulation.ScaleReport.Phase;
 import io.cedarleaf.tx.simulation.ScaleReport.Traffic;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks counts and simulated times of clusters that are large enough to use timestamp relays. */
 final class ScaleSimulationTest {
@@ -32,14 +34,26 @@ final class ScaleSimulationTest {
     }
   }
 
-  @Test
-  void boundsOracleRequestsUnderLoad() {
+  @ParameterizedTest(name = "nodeCount={0}")
+  @CsvSource({"60, 12000", "75, 6000"})
+  void boundsOracleRequestsUnderLoad(int nodeCount, double maxRequestRate) {
     ScaleReport report =
         runSimulation(
             new ScaleOptions(
-                60, 60, 2, 1, 2, 10_000, 2, Duration.ofMillis(100), ROUND_TRIP_TIME, false, 1));
+                nodeCount,
+                60,
+                2,
+                1,
+                2,
+                10_000,
+                2,
+                Duration.ofMillis(100),
+                ROUND_TRIP_TIME,
+                false,
+                1));
 
-    assertThat(report.phases().getLast().traffic().oracleRequestRate()).isBetween(1_000.0, 6_000.0);
+    assertThat(report.phases().getLast().traffic().oracleRequestRate())
+        .isBetween(1_000.0, maxRequestRate);
   }
 
   @Test

@@ -150,6 +150,15 @@ public final class TestCluster {
     return Stream.generate(() -> addNode(relayMap.build(), options)).limit(count).toList();
   }
 
+  /** Adds a node without replicas, whose map has nodeCount members. */
+  TestNode addGatewayOfLargeCluster(int nodeCount) {
+    ClusterMap.Builder largeMap = map.toBuilder();
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      largeMap.addNodesBuilder().setNodeId(nodeId).setState(MemberState.ACTIVE);
+    }
+    return addNode(largeMap.build(), TransactionOptions.DEFAULT);
+  }
+
   public long getNowNanos() {
     return nowNanos;
   }

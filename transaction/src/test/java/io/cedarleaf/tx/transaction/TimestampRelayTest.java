@@ -130,6 +130,27 @@ class TimestampRelayTest extends Scenario {
   }
 
   @Test
+  void requestGoesToSecondRelayWhileFirstHasNotAnswered() {
+    Filter outage = network.hold(isTo(firstRelay));
+    PendingResponse earlierRead = startSnapshotRead(requester);
+    for (int count = 0; count < 10; count++) {
+      assertReadEndsWithin(10);
+    }
+
+    assertThat(earlierRead.isDone()).isTrue();
+    assertThat(outage.getMessageCount()).isEqualTo(1);
+    assertThat(cluster.getEventCount(Event.TIMESTAMP_RELAY_TIMED_OUT)).isZero();
+
+    outage.remove();
+    cluster.advanceMillis(1_000);
+    assertReadEndsWithin(10);
+    Filter secondRelayRequests = network.duplicate(isTo(secondRelay));
+    assertReadEndsWithin(10);
+
+    assertThat(secondRelayRequests.getMessageCount()).isZero();
+  }
+
+  @Test
   void requesterUsesOracleWhileNoRelayAnswers() {
     network.hold(isTo(firstRelay).or(isTo(secondRelay)));
 

@@ -225,23 +225,30 @@ public final class TimestampClient {
     }
     boolean isPaced = sender.getRoute().isPaced();
     if (context.hasPassed(nextRoundNanos) || (sentRounds.isEmpty() && !isPaced)) {
-      sendNextRound();
+      sendNextRound(isPaced);
     } else if (isPaced && !turnRequested) {
       turnRequested = true;
       context.environment.requestTurn(nextRoundNanos - context.getNowNanos());
     }
   }
 
-  private void sendNextRound() {
+  private void sendNextRound(boolean isPaced) {
     if (sentRounds.isEmpty()) {
       restartTimers();
+    } else if (isPaced && context.hasPassed(sentRounds.getFirst().sentNanos + meanRoundNanos)) {
+      // A follower may be late, and the first quorum of this round replaces it.
+      sender.selectAllReplicas();
     }
     nextRound.callId = context.allocateCallId();
     nextRound.sentNanos = context.getNowNanos();
     sender.sendRequest(nextRound.callId);
     sentRounds.add(nextRound);
     nextRound = freeRounds.isEmpty() ? new Round() : freeRounds.removeLast();
-    nextRoundNanos = context.getNowNanos() + sender.getRoute().intervalNanos();
+    long intervalNanos = sender.getRoute().computeIntervalNanos(meanRoundNanos);
+    // After a pause, two requests need no interval, so a commit does not wait behind its own read.
+    long creditNanos =
+        isPaced ? Math.min(context.getNowNanos() - nextRoundNanos, intervalNanos) : 0;
+    nextRoundNanos = context.getNowNanos() - creditNanos + intervalNanos;
     turnRequested = false;
   }
 

@@ -20,24 +20,44 @@ import java.util.List;
  * and affects only load and latency: every node relays for any node that asks.
  *
  * @param relayIds the nodes to ask, in order of preference
+ * @param nearRelayCount how many of the first relayIds share the requests of a busy node
  * @param includesOracle whether the oracle itself is asked, after all relayIds
  * @param intervalNanos the least time between a request and the next, while the first is unanswered
+ * @param busyIntervalNanos the limit to which that interval rises while the replies are slow
  * @param isPaced whether intervalNanos applies to an answered request too
  */
 record TimestampRoute(
-    List<Integer> relayIds, boolean includesOracle, long intervalNanos, boolean isPaced) {
+    List<Integer> relayIds,
+    int nearRelayCount,
+    boolean includesOracle,
+    long intervalNanos,
+    long busyIntervalNanos,
+    boolean isPaced) {
   /** Requests per second to the oracle or a relay: 36% of a core at 30 us for each packet. */
   static final int MAX_REQUEST_RATE = 6_000;
 
+  /** The limit without relays, while the replies are fast. See journal/timestamp-latency.md. */
+  static final int MAX_DIRECT_REQUEST_RATE = 12_000;
+
+  /** Up to this size, a node whose requests are answered sends the next at once. */
+  private static final int MAX_UNPACED_NODE_COUNT = 12;
+
   private static final long SIBLING_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
-  private static final long MIN_DIRECT_INTERVAL_NANOS = MICROSECONDS.toNanos(1_000);
+  private static final long MIN_UNPACED_INTERVAL_NANOS = MICROSECONDS.toNanos(1_000);
+  private static final long MIN_DIRECT_INTERVAL_NANOS = MICROSECONDS.toNanos(3_000);
 
   /** A longer interval trades latency for frames; see journal/timestamp-relays.md. */
   private static final long MIN_PACED_INTERVAL_NANOS = MICROSECONDS.toNanos(2_000);
 
+  /** Returns the least time to the next request. Slow replies may be waiting in a queue. */
+  long computeIntervalNanos(long meanRoundNanos) {
+    return Math.clamp(meanRoundNanos * 2 / 3, intervalNanos, busyIntervalNanos);
+  }
+
   /** Returns the route to the loop of nodeId that owns the metadata group's number. */
   static TimestampRoute createSiblingRoute(int nodeId) {
-    return new TimestampRoute(List.of(nodeId), false, SIBLING_INTERVAL_NANOS, false);
+    return new TimestampRoute(
+        List.of(nodeId), 1, false, SIBLING_INTERVAL_NANOS, SIBLING_INTERVAL_NANOS, false);
   }
 
   /** Returns the route of that loop, which asks for the whole node. */
@@ -51,12 +71,11 @@ record TimestampRoute(
             .toList();
     int memberCount = nodes.size() + oracleIds.size();
     if (nodes.isEmpty() || memberCount <= maxDirectNodeCount) {
-      return new TimestampRoute(
-          List.of(), true, Math.max(MIN_DIRECT_INTERVAL_NANOS, getInterval(memberCount)), false);
+      return createDirectRoute(memberCount);
     }
     List<NodeDescriptor> relays = chooseRelays(nodes);
     if (oracleIds.contains(nodeId) || relays.stream().anyMatch(r -> r.getNodeId() == nodeId)) {
-      return createPacedRoute(List.of(), relays.size() + oracleIds.size());
+      return createPacedRoute(List.of(), 0, relays.size() + oracleIds.size());
     }
     // A node that has joined may not be in its own map yet.
     String zone = nodeId < map.getNodesCount() ? map.getNodes(nodeId).getZone() : "";
@@ -72,7 +91,16 @@ record TimestampRoute(
     farIds.removeAll(relayIds);
     Collections.rotate(farIds, -rank);
     relayIds.addAll(farIds);
-    return createPacedRoute(relayIds, Math.ceilDiv(requesterIds.size(), nearCount));
+    return createPacedRoute(relayIds, nearCount, Math.ceilDiv(requesterIds.size(), nearCount));
+  }
+
+  private static TimestampRoute createDirectRoute(int memberCount) {
+    boolean isPaced = memberCount > MAX_UNPACED_NODE_COUNT;
+    long minNanos = isPaced ? MIN_DIRECT_INTERVAL_NANOS : MIN_UNPACED_INTERVAL_NANOS;
+    long busyNanos = Math.max(minNanos, getInterval(memberCount, MAX_REQUEST_RATE));
+    long intervalNanos =
+        isPaced ? Math.max(minNanos, getInterval(memberCount, MAX_DIRECT_REQUEST_RATE)) : busyNanos;
+    return new TimestampRoute(List.of(), 0, true, intervalNanos, busyNanos, isPaced);
   }
 
   /**
@@ -99,13 +127,18 @@ record TimestampRoute(
     return nodeIds;
   }
 
-  private static TimestampRoute createPacedRoute(List<Integer> relayIds, int requesterCount) {
-    long intervalNanos = Math.max(MIN_PACED_INTERVAL_NANOS, getInterval(requesterCount));
-    return new TimestampRoute(List.copyOf(relayIds), true, intervalNanos, true);
+  private static TimestampRoute createPacedRoute(
+      List<Integer> relayIds, int nearRelayCount, int requesterCount) {
+    long intervalNanos =
+        Math.max(MIN_PACED_INTERVAL_NANOS, getInterval(requesterCount, MAX_REQUEST_RATE));
+    return new TimestampRoute(
+        List.copyOf(relayIds), nearRelayCount, true, intervalNanos, intervalNanos, true);
   }
 
-  /** Returns the interval at which requesterCount nodes together send MAX_REQUEST_RATE requests. */
-  private static long getInterval(int requesterCount) {
-    return SECONDS.toNanos(requesterCount) / MAX_REQUEST_RATE;
+  /**
+   * Returns the interval at which requesterCount nodes together send requestRate requests a second.
+   */
+  private static long getInterval(int requesterCount, int requestRate) {
+    return SECONDS.toNanos(requesterCount) / requestRate;
   }
 }

@@ -24,8 +24,11 @@ final class TimestampSender {
   private final TimestampCallEncoder encoder = new TimestampCallEncoder();
   private TimestampRoute route;
 
-  /** The current target in route.relayIds. The index after the last stands for the oracle. */
+  /** The first target that has not timed out. The index after route.relayIds is the oracle. */
   private int targetIndex;
+
+  /** For each of route.relayIds, the requests that this loop has sent since its last reply. */
+  private long[] unansweredCounts;
 
   private long nextProbeNanos;
 
@@ -41,6 +44,7 @@ final class TimestampSender {
     this.messenger = messenger;
     this.group = context.shardMap.getMetadataGroup();
     this.route = createRoute();
+    this.unansweredCounts = new long[route.relayIds().size()];
     selectAllReplicas();
     this.nextProbeNanos = context.getNowNanos();
   }
@@ -54,6 +58,7 @@ final class TimestampSender {
     TimestampRoute newRoute = createRoute();
     if (!newRoute.relayIds().equals(route.relayIds())) {
       targetIndex = 0;
+      unansweredCounts = new long[newRoute.relayIds().size()];
     }
     route = newRoute;
     // The responsive replicas may no longer include a majority.
@@ -61,13 +66,30 @@ final class TimestampSender {
   }
 
   void sendRequest(long callId) {
-    if (targetIndex > 0 && context.hasPassed(nextProbeNanos)) {
+    int selectedIndex = selectTargetIndex();
+    if (context.hasPassed(nextProbeNanos)) {
       nextProbeNanos = context.getDeadlineNanos(PROBE_INTERVAL_MILLIS);
-      for (int index = 0; index < targetIndex; index++) {
-        sendToTarget(index, callId);
+      for (int index = 0; index < Math.max(targetIndex, route.nearRelayCount()); index++) {
+        if (index < targetIndex || unansweredCounts[index] > unansweredCounts[selectedIndex]) {
+          sendToTarget(index, callId);
+        }
       }
     }
-    sendToTarget(targetIndex, callId);
+    sendToTarget(selectedIndex, callId);
+  }
+
+  /**
+   * Selects the near relay with the fewest unanswered requests. A reply also ends the earlier
+   * requests, so a slow relay delays the callers of a busy loop by only one interval.
+   */
+  private int selectTargetIndex() {
+    int selectedIndex = targetIndex;
+    for (int index = targetIndex + 1; index < route.nearRelayCount(); index++) {
+      if (unansweredCounts[index] < unansweredCounts[selectedIndex]) {
+        selectedIndex = index;
+      }
+    }
+    return selectedIndex;
   }
 
   /**
@@ -88,8 +110,9 @@ final class TimestampSender {
 
   void recordRelayReply(int relayId) {
     int index = route.relayIds().indexOf(relayId);
-    if (index >= 0 && index < targetIndex) {
-      targetIndex = index;
+    if (index >= 0) {
+      targetIndex = Math.min(targetIndex, index);
+      unansweredCounts[index] = 0;
     }
   }
 
@@ -112,6 +135,7 @@ final class TimestampSender {
 
   private void sendToTarget(int targetNumber, long callId) {
     if (targetNumber < route.relayIds().size()) {
+      unansweredCounts[targetNumber]++;
       sendCall(route.relayIds().get(targetNumber), MessageType.RELAY_TIMESTAMP, callId);
       return;
     }

@@ -14,13 +14,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimestampRouteTest {
   private static final List<Integer> ORACLE_IDS = List.of(0, 1, 2);
   private static final int ORACLE_TARGET = -1;
 
   @ParameterizedTest(name = "nodeCount={0} zoneCount={1}")
-  @CsvSource({"13, 3", "60, 3", "120, 3", "1000, 1", "1000, 3", "1000, 1000", "2000, 5"})
+  @CsvSource({"73, 3", "120, 3", "1000, 1", "1000, 3", "1000, 1000", "2000, 5"})
   void boundsRequestRateOfOracleAndEveryRelay(int nodeCount, int zoneCount) {
     Map<Integer, Double> ratesByTarget = new HashMap<>();
     for (TimestampRoute route : createRoutes(createMap(nodeCount, zoneCount).build())) {
@@ -33,14 +34,26 @@ class TimestampRouteTest {
     assertThat(ratesByTarget).doesNotContainKeys(0, 1, 2);
   }
 
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {13, 27, 60, 72})
+  void boundsRequestRateOfOracleWithoutRelays(int nodeCount) {
+    List<TimestampRoute> routes = createRoutes(createMap(nodeCount, 3).build());
+
+    assertThat(routes).allMatch(route -> route.isPaced() && route.relayIds().isEmpty());
+    assertThat(routes.stream().mapToDouble(route -> 1e9 / route.intervalNanos()).sum())
+        .isLessThan(TimestampRoute.MAX_DIRECT_REQUEST_RATE + 1);
+    assertThat(routes.stream().mapToDouble(route -> 1e9 / route.busyIntervalNanos()).sum())
+        .isLessThan(TimestampRoute.MAX_REQUEST_RATE + 1);
+  }
+
   @Test
   void prefersRelaysOfOwnZoneThatAskOracle() {
-    List<TimestampRoute> routes = createRoutes(createMap(60, 3).build());
+    List<TimestampRoute> routes = createRoutes(createMap(90, 3).build());
     List<Integer> relayIds =
-        IntStream.range(3, 60).filter(id -> routes.get(id).relayIds().isEmpty()).boxed().toList();
+        IntStream.range(3, 90).filter(id -> routes.get(id).relayIds().isEmpty()).boxed().toList();
 
-    assertThat(relayIds).hasSize(8);
-    for (int nodeId = 3; nodeId < 60; nodeId++) {
+    assertThat(relayIds).hasSize(10);
+    for (int nodeId = 3; nodeId < 90; nodeId++) {
       if (!relayIds.contains(nodeId)) {
         List<Integer> targetIds = routes.get(nodeId).relayIds();
         assertThat(targetIds).containsExactlyInAnyOrderElementsOf(relayIds);

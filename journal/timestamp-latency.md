@@ -1,0 +1,81 @@
+# The latency of a timestamp
+
+## Problem
+
+On sixty four-core machines at 40,000 saves/s, a timestamp took 9.7 ms, as long as a validation with its sync. A commit waits for both, and a read for the timestamp alone.
+The goal was about one round trip, with no lease and a bounded load on the oracle.
+
+## Questions for real machines
+
+1. Which part of those 9.7 ms is the node's interval, the hop to the relay, the relay's interval, the leader's reply and the followers' replies?
+2. Which route is the fastest: other relays, other intervals, other followers, or no relay? One machine cannot tell, because its packets are cheap and its processes equally fast.
+
+## Method
+
+One run on sixty machines, with `cedarleaf --viral-rate 5000 --users 600000 --batch-delay 2ms` at 40,000 saves/s from six further machines. All nodes changed their route every 2 s by the wall clock, in a shuffled order,
+and logged histograms for each window. Each of 16 variants got five to seven windows, without their first 0.3 s. The build was 87b29500 with those switches, and is not in the repository.
+The machines were released before the run's verification had ended. The hosts were busy: the floor's p50 was 16 ms, so a bare round trip took about 3.7 ms.
+
+## The cause
+
+| Part | p50, ms |
+|---|---:|
+| Waiting for the node's next request | 1.1 |
+| To the relay and back, by subtraction | 4.8 |
+| Waiting for the relay's next request, by arithmetic | 1.1 |
+| The relay's round: the leader answers after 2.8 ms, and the slower of two followers later | 3.5 |
+| A commit's timestamp, measured on all nodes. The 13 that asked the oracle themselves had 4 to 6 ms | 10.0 |
+
+- **The median is two round trips and two half intervals.** The hop to a relay took about 1 ms longer than a bare round trip, since it passes two event loops. A node has about five requests in flight, where the limit is 16.
+- **The tail is a slow relay.** A node kept its relay until a timeout, and the timeout grew with the mean wait. The nodes' own p50 ranged from 8 to 16 ms, by relay.
+  In another run, one relay on a starved host gave a tenth of the nodes a wait of 24 ms beyond their validations, and held 15 of the 21 slowest commits.
+
+## What was tried
+
+*Exposed* is the mean time for which a commit waited for its timestamp after its validations: the stage `home`. The validation's p50 fell from 18 to 12 ms during the run, for all variants alike.
+
+| Variant | Node, relay interval in ms | Oracle's requests/s, nominal | p50 / p90 / p99, ms | p50 of the windows | Exposed, ms |
+|---|---|---:|---|---|---:|
+| 0.8.0: a fixed relay of eight | 2, 2.2 | 6,000 | 10.0 / 17.6 / 32 | 9.0 to 11.0 | 1.01 |
+| Relays ask all five replicas | 2, 2.2 | 6,000 | 9.2 / 15.6 / 27 | 8.5 to 9.9 | 0.69 |
+| Relays ask the followers in turn | 2, 2.2 | 6,000 | 10.2 / 16.6 / 29 | 9.1 to 11.1 | 1.05 |
+| Relays ask the two fastest followers | 2, 2.2 | 6,000 | 9.9 / 17.6 / 34 | 9.0 to 10.5 | 1.35 |
+| **The zone's relays in turn** | 2, 2.2 | 6,000 | 9.8 / 15.6 / 24 | 8.8 to 10.9 | 0.45 |
+| All relays in turn, short intervals, three followers | 1.2, 1.3 | 6,000 | 9.4 / 14.7 / 23 | 8.7 to 10.9 | 0.26 |
+| Four relays in turn | 2, 0.7 | 5,700 | 9.9 / 14.7 / 23 | 9.0 to 10.5 | 0.45 |
+| The oracle's replicas are the relays, in turn | 2, 1 | 5,000 | 9.4 / 13.8 / 21 | 8.7 to 10.2 | 0.36 |
+| **No relay,** followers in turn | 5 | 12,000 | 8.4 / 13.8 / 22 | 7.8 to 10.2 | 0.26 |
+| The same | 3 | 20,000 | 8.9 / 13.7 / 22 | 8.2 to 10.5 | 0.31 |
+
+Six further variants chose the relay with the lowest mean reply time. They are **void:** a relay that answers nothing, as one that is marked slow does, kept a mean of 0 and so was preferred. That is the probable reason why five of them had windows with 5 to 11 ms exposed.
+
+- **Wrong guess: shorter intervals.** They save 0.9 ms of waiting, and their packets lengthen the round trips by about as much.
+- **Wrong guess: the oracle's leader is saturated.** Its replies took 2.8 ms at 6,000 requests a second, and 2.6 ms at 2,000. For the same requesters they took 1.4 ms longer at 12,000, and 3.7 ms longer at 20,000.
+- Whatever spreads one node's requests over several machines removes the tail, since a later reply also ends the earlier requests.
+
+## Decision
+
+No message and no safety rule changes, so nodes of 0.8.0 work beside these. They keep their relays, which any node serves.
+
+1. **Up to 72 nodes there is no relay.** A timestamp is then one round trip and half an interval. The nodes share 12,000 requests a second, so the interval is 5 ms at 60 nodes. At 72 it is 6 ms, about a relay's two intervals and a round trip of 2 ms.
+   At 60 nodes that is 72,000 frames a second in all, where relays needed 83,000.
+2. **The interval doubles while replies are slow,** which restores the old 6,000 requests a second. It follows two thirds of the mean round, so it also sees a queue in a tunnel or a host.
+   Following the link's frame interval was built first. It needed a new interface, and with two hops never reached the old bound.
+3. **A request goes to all replicas while an earlier one is later than the mean.** The first quorum is kept. Unlike followers in turn, this also works with two of five down.
+4. **After a pause, two requests need no interval,** so that a commit does not wait for 5 ms behind its own read.
+5. **Above 72 nodes, a request goes to the zone's relay with the fewest unanswered requests.** Under load that is "in turn", except that it leaves out a silent relay.
+
+## Designs that were not built
+
+| Design | Why not |
+|---|---|
+| Replicate the commit record while the timestamp is on its way, at an estimate from the future | If the estimate is too low, the record is already durable, and below a commit that was acknowledged before this one began. A new leader cannot tell whether the estimate was checked |
+| Choose the timestamp after the commit record | The client is told the timestamp, so it must be durable, which is a further round trip |
+| Let the oracle push timestamps, and acknowledge a commit once all nodes or all relays have passed it | One silent node stops all commits, and only a lease could exclude it. Quorums of relays avoid that, but need two round trips after the proposal |
+| Carry requests and replies on frames that travel anyway | A pair of sixty nodes exchanges a frame every 9 ms. Over any two hops it is about 1.3 ms each way, which is a relay's latency, for a counter per node in each frame |
+| Use the leader's timestamp before the followers confirm it | It saves 0.7 to 1.4 ms, but a deposed oracle's timestamp would be in a durable record |
+| Read one shard without the oracle | A commit can hold a low timestamp before it validates. A read that begins after a later commit elsewhere would miss it, and a snapshot between the two would see the opposite order |
+
+## What stands in the way
+
+One round trip without a wait needs a request for each caller: 2,000 a second per node, and 120,000 at the oracle. On these machines the oracle's replies slow down from about 12,000, so half an interval of 5 ms remains.

@@ -41,6 +41,7 @@ def create_parser(program: str, description: str | None) -> argparse.ArgumentPar
     add = parser.add_argument
     add("--cores", type=int, default=6, help="cores per node; the generator gets the others")
     add("--rate", type=int, default=40_000, help="saves per second")
+    add("--concurrency", type=int, help="instead of --rate, a closed loop of this many clients")
     add("--profile", default="cedarleaf", help="the workload profile")
     add("--users", type=int, default=2_000_000, help="preloaded notes")
     add("--warm-up-seconds", type=int, default=80, help="load before the first phase")
@@ -131,7 +132,9 @@ class Benchmark:
             "run",
             self.endpoints_option,
             f"--profile={arguments.profile}",
-            f"--rate={arguments.rate}",
+            f"--concurrency={arguments.concurrency}"
+            if arguments.concurrency
+            else f"--rate={arguments.rate}",
             f"--users={arguments.users}",
             f"--threads={arguments.generator_threads}",
             "--preload",

@@ -4,7 +4,10 @@ import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The stored form of a put's value is the plain value or an envelope: MAGIC, the plain size in four
@@ -30,10 +33,15 @@ public final class ValueEnvelope {
   /** Random samples have 57 distinct values on average, Base64 has 41, and English about 22. */
   private static final int MAX_DISTINCT_SAMPLE_COUNT = 48;
 
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private ValueEnvelope() {}
 
   public static boolean isEnvelope(byte[] array, int offset, int length) {
-    return length >= HEADER_BYTES && ByteBuffer.wrap(array).getLong(offset) == MAGIC;
+    return length >= HEADER_BYTES && (long) LONG_VIEW.get(array, offset) == MAGIC;
   }
 
   public static boolean isEnvelope(ByteString value) {
@@ -43,7 +51,7 @@ public final class ValueEnvelope {
   /** The result is unverified, and negative if the header is malformed. */
   public static int getPlainSize(byte[] stored, int offset, int length) {
     return isEnvelope(stored, offset, length)
-        ? ByteBuffer.wrap(stored).getInt(offset + Long.BYTES)
+        ? (int) INT_VIEW.get(stored, offset + Long.BYTES)
         : length;
   }
 

@@ -37,7 +37,8 @@ final class ReplicatorSet {
   }
 
   @Nullable Replicator getReplicator(int nodeId) {
-    for (Replicator replicator : replicators) {
+    for (int index = 0; index < replicators.size(); index++) {
+      Replicator replicator = replicators.get(index);
       if (replicator.getTargetId() == nodeId) {
         return replicator;
       }

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.CombinedChannelDuplexHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -33,6 +34,8 @@ public final class DecoderState {
   private static final VarHandle INPUT = findField(ByteToMessageDecoder.class, "cumulation");
   private static final VarHandle INBOUND_HANDLER =
       findField(CombinedChannelDuplexHandler.class, "inboundHandler");
+  private static final VarHandle NEXT_CONTEXT =
+      findField(findClass("io.netty.channel.AbstractChannelHandlerContext"), "next");
   private static final VarHandle MESSAGE = findField(HttpObjectDecoder.class, "message");
   private static final VarHandle TRAILER = findField(HttpObjectDecoder.class, "trailer");
   private static final List<VarHandle> TIMERS =
@@ -57,8 +60,11 @@ public final class DecoderState {
    */
   public static long compactInput(ChannelPipeline pipeline) {
     long sizeBytes = 0;
-    for (var entry : pipeline) {
-      ByteToMessageDecoder decoder = findDecoder(entry.getValue());
+    // This runs after each read, and the pipeline's iterator would copy it into a map.
+    for (ChannelHandlerContext context = pipeline.firstContext();
+        context != null;
+        context = (ChannelHandlerContext) NEXT_CONTEXT.get(context)) {
+      ByteToMessageDecoder decoder = findDecoder(context.handler());
       if (decoder == null) {
         continue;
       }

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.file.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.agrona.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ public final class LogEndFile {
   private final SegmentFiles files;
   private final int blockBytes;
   private final ByteBuffer blocks;
+  private final ByteBuffer copy = ByteBuffer.allocate(COPY_BYTES);
+  private final CRC32C checksum = new CRC32C();
   private @Nullable LogFile file;
   private long storedSequence;
   private long storedSizeBytes;
@@ -104,9 +107,12 @@ public final class LogEndFile {
     if (target == null || (sequence != storedSequence && !directory.hasFile(NAME))) {
       target = reopenFile();
     }
+    copy.clear().putLong(MAGIC).putLong(sequence).putLong(sizeBytes);
+    checksum.reset();
+    checksum.update(copy.array(), 0, CHECKED_BYTES);
+    copy.putInt((int) checksum.getValue());
     for (int start = 0; start < blocks.capacity(); start += blockBytes) {
-      blocks.clear().position(start).putLong(MAGIC).putLong(sequence).putLong(sizeBytes);
-      blocks.putInt(LogFormat.computeChecksum(blocks.slice(start, CHECKED_BYTES)));
+      blocks.clear().put(start, copy.array());
     }
     target.write(0, blocks.clear());
     // mutation rollback-log-end-after-sync: insert `publishEnd(sequence, sizeBytes);`

@@ -165,12 +165,20 @@ final class ClientRequest {
 
   /** Keeps the order. Returns shards itself if it has no duplicate. */
   private static int[] removeDuplicates(int[] shards) {
-    for (int index = 1; index < shards.length; index++) {
-      if (Ints.indexOf(shards, shards[index]) < index) {
-        return Arrays.stream(shards).distinct().toArray();
+    int distinctCount = 0;
+    for (int index = 0; index < shards.length; index++) {
+      distinctCount += Ints.indexOf(shards, shards[index]) == index ? 1 : 0;
+    }
+    if (distinctCount == shards.length) {
+      return shards;
+    }
+    int[] distinctShards = new int[distinctCount];
+    for (int index = 0, count = 0; count < distinctCount; index++) {
+      if (Ints.indexOf(shards, shards[index]) == index) {
+        distinctShards[count++] = shards[index];
       }
     }
-    return shards;
+    return distinctShards;
   }
 
   /** Excludes the time so far from the request's run time, since that wait was no sign of load. */

@@ -114,6 +114,11 @@ public final class KeyState {
     return Arrays.asList(uses).subList(0, useCount);
   }
 
+  /** index must be below getUseCount. Unlike getUses, this allocates nothing. */
+  public KeyUse getUse(int index) {
+    return requireNonNull(uses[index]);
+  }
+
   public int getUseCount() {
     return useCount;
   }

@@ -47,8 +47,8 @@ final class ReadQueue implements Waiter {
     if (key.getUseCount() > MAX_SCANNED_USE_COUNT) {
       return true;
     }
-    for (KeyUse use : key.getUses()) {
-      if (findBlockingIntent(use, snapshot) != null) {
+    for (int index = 0; index < key.getUseCount(); index++) {
+      if (findBlockingIntent(key.getUse(index), snapshot) != null) {
         return true;
       }
     }
@@ -114,8 +114,8 @@ final class ReadQueue implements Waiter {
   private void collectBlockers() {
     blockers.clear();
     collectedSnapshot = highestSnapshot;
-    for (KeyUse use : key.getUses()) {
-      Intent intent = findBlockingIntent(use, collectedSnapshot);
+    for (int index = 0; index < key.getUseCount(); index++) {
+      Intent intent = findBlockingIntent(key.getUse(index), collectedSnapshot);
       if (intent != null) {
         settler.settleForReader(intent, collectedSnapshot);
         blockers.add(intent);

@@ -38,6 +38,9 @@ public final class EntryWriter extends AppendBuffer {
 
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 
+  /** A capacity of up to this is kept for a few trims after each large entry. */
+  private static final int MAX_BUSY_RETAINED_BYTES = 512 << 10;
+
   private final CommandHeaderEncoder header = new CommandHeaderEncoder();
   private final ResolveFlagsEncoder resolveFlags = new ResolveFlagsEncoder();
   private final WatermarkCommandEncoder watermark = new WatermarkCommandEncoder();
@@ -50,6 +53,9 @@ public final class EntryWriter extends AppendBuffer {
 
   private final long[] previousValues = new long[CommandField.COUNT];
   private int checksummedLength;
+
+  /** The length of the largest recent entry. Each trimCapacity halves it. */
+  private int recentEntryBytes;
 
   EntryWriter() {
     super(MAX_RETAINED_BYTES);
@@ -178,7 +184,11 @@ public final class EntryWriter extends AppendBuffer {
   @Override
   public void trimCapacity() {
     BufferViews.clearView(entry);
-    super.trimCapacity();
+    // A saturated loop takes a large entry in each turn, and would grow the buffer again for each.
+    if (recentEntryBytes < MAX_RETAINED_BYTES / 8 || buffer.capacity() > MAX_BUSY_RETAINED_BYTES) {
+      super.trimCapacity();
+    }
+    recentEntryBytes /= 2;
   }
 
   /**
@@ -186,6 +196,7 @@ public final class EntryWriter extends AppendBuffer {
    */
   DirectBuffer takeEntry() {
     entry.wrap(buffer, 0, length);
+    recentEntryBytes = Math.max(recentEntryBytes, length);
     clear();
     return entry;
   }

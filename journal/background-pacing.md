@@ -36,11 +36,18 @@ So the causes that were found by reading were right, but incomplete:
 | The speed is 3 ms divided by the lag above 1 ms | A formula has no state to oscillate or to recover. The constants are guesses that keep the old speed of 1.5 at about the old threshold |
 | It is a multiple of the write rate, and not a share of the time | A backlog of garbage is proportional to the writes, so a floor of 1.5 proves that a collection ends |
 | Snapshots have a floor of 0.5 | [The earlier floor](repair-pacing.md) assumed that a snapshot must outrun the writes. Only the catch-up after it must, and that keeps its 1.5 |
-| The floor rises as the disk's [remaining time](history-retention.md) falls below a minute | A slow snapshot costs space, and `DISK_FULL` fails more saves than a late loop |
+| The floor rises as the disk's [remaining time](history-retention.md) falls below 30 s | A slow snapshot costs space, and `DISK_FULL` fails more saves than a late loop. A first version began at a minute, which small disks are below during any repair |
 | Garbage collection counts rows, against the rows written | Each deleted row was written once, so this also covers trims, folds and change rows. A fixed price in bytes would fall behind small rows |
 | Blob collection counts freed bytes | It must pass faster over fuller files to free as much |
 | A node sends one snapshot at a time while that uses up the rate | An export retains the writes of its duration. Four that share a rate retain four times as much, and a handover discards all four |
 | The verification opens a new view for each step, and the snapshot's export opens only after it | It needs no consistent view, and so retains no file. The price: rows written behind its cursor are not verified before the receiver erases its own |
+
+## Lookups on small disks
+
+Once garbage was being collected, the background threads of every server kept using half a core, with no repair running. A profile and the event `blob_looked_up` showed 5,500 lookups a second, at about 55 µs each.
+The tables that spare the collector those lookups were sized as parts of a write buffer, which is at most 1/512 of the disk. On 8 GiB, that left 2 MiB for the locations of a minute's garbage. They are now sized by the memory alone, as they always were on large disks.
+
+One node with two loops on a RAM disk of 8 GiB, at 8,000 saves/s for 320 s, with a dead feed; one run each: **820,000 lookups before, and 26,000 after.**
 
 ## Tried, and not kept
 

@@ -102,9 +102,9 @@ public final class BlobStore implements KeyValueStore {
             base,
             drain -> backgroundTasks.submitTask(drain::run),
             () -> runUnchecked(this::sealFiles));
-    garbageMarks = new GarbageMarks(base::getWriteBufferBytes);
-    deletionFilter = new DeletionFilter(base::getWriteBufferBytes, catalog::getNewestNumber);
-    movedBlobs = new MovedBlobs(base::getWriteBufferBytes);
+    garbageMarks = new GarbageMarks(base::getCollectorMemoryBytes);
+    deletionFilter = new DeletionFilter(base::getCollectorMemoryBytes, catalog::getNewestNumber);
+    movedBlobs = new MovedBlobs(base::getCollectorMemoryBytes);
     retiredFiles = new RetiredFiles(catalog, expiry, garbageMarks);
     collector = new BlobCollector(this, catalog, retiredFiles, garbageMarks, expiry);
   }
@@ -285,6 +285,11 @@ public final class BlobStore implements KeyValueStore {
   @Override
   public long getWriteBufferBytes() {
     return rows.getWriteBufferBytes();
+  }
+
+  @Override
+  public long getCollectorMemoryBytes() {
+    return rows.getCollectorMemoryBytes();
   }
 
   @Override

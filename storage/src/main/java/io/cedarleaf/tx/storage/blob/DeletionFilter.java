@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * the collector needs no lookup. Not thread-safe.
  */
 final class DeletionFilter {
-  private static final int WRITE_BUFFER_DIVISOR = 8;
+  private static final int MEMORY_DIVISOR = 8;
   private static final int MAX_GENERATION_COUNT = 4;
   private static final int MIN_WORD_COUNT = 8;
 
@@ -25,7 +25,7 @@ final class DeletionFilter {
   @SuppressWarnings("ArrayRecordComponent") // Generations are never compared.
   private record Generation(long[] words, int newestFileNumber) {}
 
-  private final LongSupplier writeBufferBytes;
+  private final LongSupplier collectorMemoryBytes;
   private final IntSupplier newestFileNumber;
 
   /** The oldest first. */
@@ -37,9 +37,9 @@ final class DeletionFilter {
   /** The rows of the files through this number may have deletions that no generation has. */
   private int newestUncoveredNumber;
 
-  /** The filters take at most an eighth of writeBufferBytes. */
-  DeletionFilter(LongSupplier writeBufferBytes, IntSupplier newestFileNumber) {
-    this.writeBufferBytes = writeBufferBytes;
+  /** The filters take at most an eighth of collectorMemoryBytes. */
+  DeletionFilter(LongSupplier collectorMemoryBytes, IntSupplier newestFileNumber) {
+    this.collectorMemoryBytes = collectorMemoryBytes;
     this.newestFileNumber = newestFileNumber;
     addAllKeys();
   }
@@ -82,7 +82,7 @@ final class DeletionFilter {
       // mutation storage-blob-filter-age: replace statement with `fullGenerations.remove();`
       newestUncoveredNumber = fullGenerations.remove().newestFileNumber();
     }
-    long sizeBytes = writeBufferBytes.getAsLong() / WRITE_BUFFER_DIVISOR / MAX_GENERATION_COUNT;
+    long sizeBytes = collectorMemoryBytes.getAsLong() / MEMORY_DIVISOR / MAX_GENERATION_COUNT;
     words = new long[(int) Math.max(MIN_WORD_COUNT, sizeBytes / Long.BYTES)];
     keyCount = 0;
   }

@@ -14,15 +14,15 @@ import org.agrona.collections.LongArrayList;
  * every sorted run. Thread-safe.
  */
 final class GarbageMarks {
-  private static final int WRITE_BUFFER_DIVISOR = 4;
+  private static final int MEMORY_DIVISOR = 4;
 
   private final NavigableMap<Integer, LongArrayList> marksByFile = new TreeMap<>();
-  private final LongSupplier writeBufferBytes;
+  private final LongSupplier collectorMemoryBytes;
   private int markCount;
 
-  /** The marks take at most a quarter of writeBufferBytes. */
-  GarbageMarks(LongSupplier writeBufferBytes) {
-    this.writeBufferBytes = writeBufferBytes;
+  /** The marks take at most a quarter of collectorMemoryBytes. */
+  GarbageMarks(LongSupplier collectorMemoryBytes) {
+    this.collectorMemoryBytes = collectorMemoryBytes;
   }
 
   /**
@@ -43,7 +43,7 @@ final class GarbageMarks {
 
   synchronized void addMark(int fileNumber, long mark) {
     marksByFile.computeIfAbsent(fileNumber, _ -> new LongArrayList()).addLong(mark);
-    if (++markCount > writeBufferBytes.getAsLong() / WRITE_BUFFER_DIVISOR / Long.BYTES) {
+    if (++markCount > collectorMemoryBytes.getAsLong() / MEMORY_DIVISOR / Long.BYTES) {
       markCount -= marksByFile.pollFirstEntry().getValue().size();
     }
   }

@@ -8,23 +8,23 @@ import org.agrona.collections.Long2LongHashMap;
  * deletions name their old locations. It forgets the oldest. Not thread-safe.
  */
 final class MovedBlobs {
-  private static final int WRITE_BUFFER_DIVISOR = 8;
+  private static final int MEMORY_DIVISOR = 8;
 
   /** An entry of a table that has just grown. */
   private static final int MAX_ENTRY_BYTES = 50;
 
-  private final LongSupplier writeBufferBytes;
+  private final LongSupplier collectorMemoryBytes;
   private Long2LongHashMap newerMoves = new Long2LongHashMap(0);
   private Long2LongHashMap olderMoves = new Long2LongHashMap(0);
 
-  /** The entries take at most an eighth of writeBufferBytes. */
-  MovedBlobs(LongSupplier writeBufferBytes) {
-    this.writeBufferBytes = writeBufferBytes;
+  /** The entries take at most an eighth of collectorMemoryBytes. */
+  MovedBlobs(LongSupplier collectorMemoryBytes) {
+    this.collectorMemoryBytes = collectorMemoryBytes;
   }
 
   void addMove(long oldLocation, long newLocation) {
     if (2L * newerMoves.size() * MAX_ENTRY_BYTES
-        >= writeBufferBytes.getAsLong() / WRITE_BUFFER_DIVISOR) {
+        >= collectorMemoryBytes.getAsLong() / MEMORY_DIVISOR) {
       olderMoves = newerMoves;
       newerMoves = new Long2LongHashMap(0);
     }

@@ -103,6 +103,11 @@ public final class BufferedStore implements KeyValueStore {
   }
 
   @Override
+  public long getCollectorMemoryBytes() {
+    return base.getCollectorMemoryBytes();
+  }
+
+  @Override
   public long getRecordIndexBytes() {
     return base.getRecordIndexBytes();
   }

@@ -133,6 +133,14 @@ public interface KeyValueStore extends AutoCloseable {
   /** Returns the amount of writes that a {@link BufferedStore} should collect for one flush. */
   long getWriteBufferBytes();
 
+  /**
+   * Returns the memory of which the blob collector's tables each take a part. It is that of a write
+   * buffer on a large disk: a smaller disk has smaller buffers, but no fewer deletions.
+   */
+  default long getCollectorMemoryBytes() {
+    return getWriteBufferBytes();
+  }
+
   /** Returns the memory limit of the record indexes of all groups together. */
   long getRecordIndexBytes();
 

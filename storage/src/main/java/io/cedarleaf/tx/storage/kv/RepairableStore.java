@@ -148,6 +148,11 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
+  public long getCollectorMemoryBytes() {
+    return resources.getCollectorMemoryBytes();
+  }
+
+  @Override
   public long getRecordIndexBytes() {
     return resources.getRecordIndexBytes();
   }

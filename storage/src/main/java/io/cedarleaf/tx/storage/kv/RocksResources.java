@@ -140,6 +140,10 @@ public final class RocksResources implements AutoCloseable {
     return Math.min(memoryShareBytes, heapShareBytes) / Math.max(1, stores.size());
   }
 
+  long getCollectorMemoryBytes() {
+    return Math.min(MAX_FILE_BYTES, getWriteBufferBytes());
+  }
+
   /** Takes the place of the page cache, and so is in addition to the other shares. */
   long getValueCacheBytes() {
     return memoryBytes / Math.max(1, stores.size());

@@ -118,7 +118,7 @@ final class AsyncStore {
     this.base = base;
     backgroundTasks = new BackgroundTasks(environment);
     store = new BlobStore(base, backgroundTasks);
-    garbageLocations = new GarbageLocations(base::getWriteBufferBytes);
+    garbageLocations = new GarbageLocations(base::getCollectorMemoryBytes);
     deletionSchedule = new DeletionSchedule(environment);
     pointWorkers = WorkerGroup.createWithPriority(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);

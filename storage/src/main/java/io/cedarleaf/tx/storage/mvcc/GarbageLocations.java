@@ -14,22 +14,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class GarbageLocations {
   private static final int ENTRY_OVERHEAD_BYTES = 112;
-  private static final int WRITE_BUFFER_DIVISOR = 8;
+  private static final int MEMORY_DIVISOR = 8;
 
   private final NavigableMap<byte[], long[]> locationsByListKey =
       new TreeMap<>(Arrays::compareUnsigned);
-  private final LongSupplier writeBufferBytes;
+  private final LongSupplier collectorMemoryBytes;
   private long sizeBytes;
 
-  GarbageLocations(LongSupplier writeBufferBytes) {
-    this.writeBufferBytes = writeBufferBytes;
+  GarbageLocations(LongSupplier collectorMemoryBytes) {
+    this.collectorMemoryBytes = collectorMemoryBytes;
   }
 
-  /** Discards locations if they would exceed an eighth of writeBufferBytes. */
+  /** Discards locations if they would exceed an eighth of collectorMemoryBytes. */
   synchronized void addLocations(byte[] listKey, long[] locations) {
     removeLocations(listKey);
-    if (sizeBytes + getEntryBytes(locations)
-        <= writeBufferBytes.getAsLong() / WRITE_BUFFER_DIVISOR) {
+    if (sizeBytes + getEntryBytes(locations) <= collectorMemoryBytes.getAsLong() / MEMORY_DIVISOR) {
       locationsByListKey.put(listKey, locations);
       sizeBytes += getEntryBytes(locations);
     }

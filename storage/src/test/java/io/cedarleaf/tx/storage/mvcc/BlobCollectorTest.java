@@ -249,7 +249,7 @@ class BlobCollectorTest extends BlobFixture {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "getBlobOptions" -> options;
-                  case "getWriteBufferBytes" -> 1L << 20;
+                  case "getWriteBufferBytes", "getCollectorMemoryBytes" -> 1L << 20;
                   default -> method.invoke(disk, arguments);
                 });
     store = new BlobStore(base, new BackgroundTasks(environment));

@@ -2,8 +2,6 @@ package io.cedarleaf.tx.server.loop.context;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
-
 /**
  * Makes the background work of a loop yield to its saves: snapshots, their verification,
  * comparisons and the collection of garbage. That work runs on other threads, but takes the same
@@ -19,6 +17,9 @@ public final class BackgroundPacer {
 
   /** With ample disk space. A repair ends under any overload. */
   private static final double MIN_SPEED = 0.5;
+
+  /** With less time than this until the disk is full, the lowest speed rises. */
+  private static final int SHORT_DISK_SECONDS = 30;
 
   /** Speed 1 for a node with few writes. */
   private static final double MIN_UNIT_BYTES_PER_SECOND = 8 << 20;
@@ -39,11 +40,12 @@ public final class BackgroundPacer {
    * Call it in each tick.
    *
    * @param writeBytesPerSecond that of the node's logs, or 0 on a loop without load
-   * @param diskSeconds the time until the disk is full, up to AMPLE_DISK_SECONDS
+   * @param diskSeconds the time until the disk is full
    */
   public void recordTick(long lagNanos, double writeBytesPerSecond, int diskSeconds) {
     // A snapshot retains space until it ends, and a collection frees it.
-    double minSpeed = MIN_SPEED * ReplicatedLog.AMPLE_DISK_SECONDS / Math.max(1, diskSeconds);
+    double minSpeed =
+        MIN_SPEED * SHORT_DISK_SECONDS / Math.clamp(diskSeconds, 1, SHORT_DISK_SECONDS);
     meanLagNanos += (lagNanos - meanLagNanos) / SMOOTHING_TICKS;
     unitBytesPerSecond = Math.max(MIN_UNIT_BYTES_PER_SECOND, writeBytesPerSecond);
     // mutation repair-yields: replace `writeBytesPerSecond == 0` with `true`

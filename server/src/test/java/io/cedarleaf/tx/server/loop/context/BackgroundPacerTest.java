@@ -34,7 +34,7 @@ class BackgroundPacerTest {
   void yieldsLessAsTheDiskFills() {
     diskSeconds = 15;
 
-    assertThat(measureDelayMillis(/* lagMillis= */ 500, WRITE_RATE)).isBetween(450L, 500L);
+    assertThat(measureDelayMillis(/* lagMillis= */ 500, WRITE_RATE)).isBetween(950L, 1_000L);
   }
 
   @Test

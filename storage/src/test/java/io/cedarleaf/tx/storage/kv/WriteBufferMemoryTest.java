@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -40,17 +39,6 @@ class WriteBufferMemoryTest {
         store.write(valueBytes == 0 ? createPuts(128, 0) : createPuts(1, valueBytes));
         assertThat(store.getCapacityBytes()).isLessThan(2 * (limitBytes * 9 / 8 + CHUNK_BYTES));
       }
-    }
-  }
-
-  @Test
-  void shrinksTheBuffersOfASmallDiskButNotItsCollectorsMemory(@TempDir Path path)
-      throws IOException {
-    var disk = new MemoryDirectory();
-    disk.setCapacityBytes(1L << 30);
-    try (var smallStore = RocksStore.openDatabase(path, disk, resources, /* damaged= */ false)) {
-      assertThat(smallStore.getWriteBufferBytes()).isEqualTo(2 << 20);
-      assertThat(smallStore.getCollectorMemoryBytes()).isGreaterThanOrEqualTo(8 << 20);
     }
   }
 

@@ -226,6 +226,28 @@ class BlobCollectorTest extends BlobFixture {
   }
 
   @Test
+  void remembersTheDeletedBlobsOfAStoreWithSmallWriteBuffers() throws IOException {
+    long markCount = disk.getWriteBufferBytes() / 2 / Long.BYTES;
+    KeyValueStore base =
+        Reflection.newProxy(
+            KeyValueStore.class,
+            (_, method, arguments) ->
+                method.getName().equals("getCollectorMemoryBytes")
+                    ? 16 * disk.getWriteBufferBytes()
+                    : method.invoke(disk, arguments));
+    store = new BlobStore(base, new BackgroundTasks(environment));
+    attachLog(logDirectory);
+    WriteBatch deletes = writeReferences(markCount);
+    collectUntilIdle();
+    long lookupCount = getEventCount("blob_looked_up");
+
+    store.write(deletes);
+    while (runCollectionStep()) {}
+
+    assertThat(getEventCount("blob_looked_up")).isEqualTo(lookupCount);
+  }
+
+  @Test
   void freesTheGarbageOfAnAlmostFullDiskAfterAStartWithoutAFlush() throws IOException {
     fillRows(ROW_COUNT);
     deleteAllRows();

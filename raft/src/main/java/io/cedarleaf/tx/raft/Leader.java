@@ -5,6 +5,7 @@ import io.cedarleaf.tx.raft.proto.GroupVersion;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -110,11 +111,15 @@ final class Leader {
     return confirmedRound;
   }
 
+  boolean canStartTransfer(int targetId) {
+    return transferTargetId == Memberships.NO_NODE
+        && targetId != state.nodeId
+        && state.getVoterIds().contains(targetId)
+        && isCaughtUp(targetId);
+  }
+
   boolean startTransfer(int targetId) {
-    if (transferTargetId != Memberships.NO_NODE
-        || targetId == state.nodeId
-        || !state.getVoterIds().contains(targetId)
-        || !isCaughtUp(targetId)) {
+    if (!canStartTransfer(targetId)) {
       return false;
     }
     transferTargetId = targetId;
@@ -270,12 +275,18 @@ final class Leader {
   }
 
   private boolean transferToVoterAbove(long index) {
+    List<Integer> candidateIds = new ArrayList<>();
     for (Replicator peer : peers.getReplicators()) {
-      if (peer.getMatchIndex() > index && startTransfer(peer.getTargetId())) {
-        return true;
+      if (peer.getMatchIndex() > index && canStartTransfer(peer.getTargetId())) {
+        candidateIds.add(peer.getTargetId());
       }
     }
-    return false;
+    return !candidateIds.isEmpty()
+        && state
+            .successorChooser
+            .chooseSuccessor(candidateIds)
+            .map(this::startTransfer)
+            .orElse(false);
   }
 
   /** Until an entry of this term commits, an earlier leader's change may still take effect. */

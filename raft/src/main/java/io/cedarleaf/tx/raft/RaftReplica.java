@@ -401,6 +401,16 @@ public final class RaftReplica {
     return leader != null && leader.startTransfer(targetId);
   }
 
+  /** Returns whether {@link #transferLeadership} would start a transfer to targetId. */
+  public boolean canTransferLeadership(int targetId) {
+    return leader != null && leader.canStartTransfer(targetId);
+  }
+
+  /** Replaces the default for the transfers that Raft starts itself, the first candidate. */
+  public void setSuccessorChooser(SuccessorChooser chooser) {
+    state.successorChooser = chooser;
+  }
+
   /**
    * Returns whether this replica leads and nodeId is recovered, responsive and nearly caught up.
    */

@@ -138,6 +138,27 @@ class BlockedMoveTest extends ScriptedTest {
         "the leadership has moved", () -> cluster.findLeader(0).orElse(senderId) != senderId);
   }
 
+  @Test
+  @DetectsMutation(
+      name = "placement-overloaded-snapshot-sender",
+      rule = "A snapshot keeps no leader on an overloaded loop.")
+  void movesLeadershipOffAnOverloadedSenderOfASnapshot() {
+    SimulatedNode target = startRebuildOfLargeShard();
+    MessageRule entries = dropEntries(target);
+    cluster.runFor(SECOND);
+    SimulatedNode sender = cluster.getNode(cluster.waitForLeader(0));
+    sender.setCpuCostFactor(120);
+    LoadPlacementTest.shareCore(cluster, sender);
+    var load = new MeteredLoad(cluster, /* readsPerSave= */ 2, /* seed= */ 1);
+
+    load.runPhase(/* saveRate= */ 100, 4_000);
+
+    assertThat(cluster.getEventCounts().getOrDefault("slowness_detected", 0L)).isZero();
+    assertThat(cluster.waitForLeader(0)).isNotEqualTo(sender.getId());
+    entries.stop();
+    load.waitUntilIdle();
+  }
+
   private MessageRule dropEntries(SimulatedNode target) {
     return cluster
         .getNetwork()

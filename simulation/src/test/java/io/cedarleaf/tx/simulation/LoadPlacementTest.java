@@ -38,16 +38,16 @@ class LoadPlacementTest {
   }
 
   @Test
-  void movesOtherLeadersAwayFromASaturatedNodeThatSharesItsCore() {
+  void movesAllLeadersAwayFromASaturatedNodeThatSharesItsCoreAndThenRests() {
     setCostFactors(COST_FACTOR / 2);
     cluster.getNode(viralNodeId).setCpuCostFactor(COST_FACTOR);
     shareCore(cluster, cluster.getNode(viralNodeId));
-    long initialCount = load.getLeaderCount(viralNodeId);
-    load.runLoad(15);
+    load.runLoad(8);
+    long electionCount = load.getEventCount("leadership_started");
+    load.runLoad(7);
 
-    assertThat(load.getEventCount("slowness_detected")).isZero();
-    assertThat(load.getLeaderCount(viralNodeId)).isLessThan(initialCount - 1);
-    assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(viralNodeId);
+    assertThat(load.getLeaderCount(viralNodeId)).isZero();
+    assertThat(load.getEventCount("leadership_started")).isEqualTo(electionCount);
   }
 
   @ParameterizedTest
@@ -163,7 +163,7 @@ class LoadPlacementTest {
   }
 
   /** Lets node run for under half of the time. */
-  private static void shareCore(SimulatedCluster cluster, SimulatedNode node) {
+  static void shareCore(SimulatedCluster cluster, SimulatedNode node) {
     node.setPaused(true);
     cluster.getEvents().schedule(Duration.ofMillis(50), () -> node.setPaused(false));
     cluster.getEvents().schedule(Duration.ofMillis(90), () -> shareCore(cluster, node));

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** A local cluster in three zones, and the events that DrillCommand applies to it. */
@@ -39,7 +40,7 @@ final class Drill implements AutoCloseable {
       "while kill -STOP $0; do sleep 0.06; kill -CONT $0; sleep 0.02; done";
 
   /**
-   * @param times of the event's start and, if it has one, of its fault's end
+   * @param times of the event's start, of its further steps, and of its fault's end if it has one
    * @param readyTime the longest time that a process of the event took to become ready, or zero
    */
   record Steps(int nodeId, List<Instant> times, Duration readyTime) {}
@@ -94,6 +95,7 @@ final class Drill implements AutoCloseable {
                 .get(Workload.getViralShard(ShardMap.createInitial(status.shards().size())));
     int nodeId = requireNonNull(group.leaderId());
     Instant startTime = Instant.now();
+    List<Instant> times = new ArrayList<>(List.of(startTime));
     switch (event) {
       case NONE -> Thread.sleep(duration);
       case KILL -> {
@@ -125,7 +127,7 @@ final class Drill implements AutoCloseable {
                   .map(NodeSummary::nodeId)
                   .toList(),
               duration);
-      case RESTART -> restartNode(nodeId);
+      case RESTART -> times.addAll(restartNodesInTurn(status, nodeId));
       case POWER_CUT ->
           cutPower(listMembers(status).stream().map(NodeSummary::nodeId).toList(), duration);
       case WIPE -> {
@@ -137,12 +139,10 @@ final class Drill implements AutoCloseable {
       case DECOMMISSION -> decommissionNode(nodeId);
       case REBUILD -> destroyNode(nodeId);
     }
-    List<Instant> times =
-        event == DrillEvent.GROW || event.removesNode()
-            ? List.of(startTime)
-            : List.of(startTime, Instant.now());
-    proxies.resumeListening();
-    cluster.start(STEP_TIMEOUT); // Starts the nodes that the event has left down.
+    if (event != DrillEvent.GROW && !event.removesNode()) {
+      times.add(Instant.now());
+    }
+    startStoppedNodes();
     return new Steps(
         event == DrillEvent.GROW ? status.nodes().size() : nodeId,
         times,
@@ -231,7 +231,31 @@ final class Drill implements AutoCloseable {
     injector.sendSignal("CONT", nodeId);
   }
 
-  private void restartNode(int nodeId) throws IOException, InterruptedException {
+  /**
+   * Begins with firstId. Each next drain starts as soon as the previous node is ready. Returns the
+   * times at which the drains started and the nodes stopped.
+   */
+  private List<Instant> restartNodesInTurn(ClusterStatus status, int firstId)
+      throws IOException, InterruptedException {
+    List<Integer> nodeIds =
+        new ArrayList<>(listMembers(status).stream().map(NodeSummary::nodeId).toList());
+    Collections.rotate(nodeIds, -nodeIds.indexOf(firstId));
+    List<Instant> times = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      startStoppedNodes();
+      times.add(Instant.now());
+      drainAndStopNode(nodeId);
+      times.add(Instant.now());
+    }
+    return times;
+  }
+
+  private void startStoppedNodes() throws IOException, InterruptedException {
+    proxies.resumeListening();
+    cluster.start(STEP_TIMEOUT);
+  }
+
+  private void drainAndStopNode(int nodeId) throws IOException, InterruptedException {
     cluster.waitUntil(status -> status.findUnsafeStopReason(nodeId).isEmpty(), STEP_TIMEOUT);
     createMaintenance(nodeId).drainNode(false, STEP_TIMEOUT);
     proxies.stopListening(nodeId);

@@ -45,6 +45,7 @@ import io.cedarleaf.tx.server.loop.replica.IntentMemory;
 import io.cedarleaf.tx.server.loop.replica.RaftComponent;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.loop.replica.ReplicaScheduler;
+import io.cedarleaf.tx.server.loop.replica.TransferUrgency;
 import io.cedarleaf.tx.server.loop.snapshot.ReplicaExporter;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotSender;
@@ -71,6 +72,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * The deterministic core of one event loop. Except for the constructor and close, every method must
@@ -550,6 +552,12 @@ public final class NodeLoop implements AutoCloseable {
     @Override
     public void sendSnapshot(ReplicaDriver replica, int targetId, long term) {
       snapshotSender.addRequest(replica, targetId, term);
+    }
+
+    @Override
+    public Optional<Integer> chooseSuccessor(
+        ReplicaDriver replica, TransferUrgency urgency, IntPredicate filter) {
+      return balancer.chooseSuccessor(replica, urgency, filter);
     }
   }
 }

@@ -24,7 +24,7 @@ class PlacementRuleTest {
           if (forward.relievesLoop(target)
               || forward.permitsReturn(target)
               || forward.permitsEvacuation(
-                  target, /* isNeededForQuorum= */ false, /* isPersistent= */ false)) {
+                  target, /* isNeededForQuorum= */ false, /* persistentDelayMillis= */ 0)) {
             assertThat(backward.isOverloaded()).isFalse();
           }
         }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.server.frame.RecordKind;
+import io.cedarleaf.tx.server.health.CpuShare;
 import io.cedarleaf.tx.server.health.SlownessDetector;
 import io.cedarleaf.tx.server.loop.context.LoopComponent;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
@@ -35,7 +36,9 @@ public final class HealthMonitor implements LoopComponent {
   /** Above this, threads wait for a core. */
   private static final double BUSY_CORE_UTILIZATION = 0.75;
 
-  private static final double STARVED_SHARE = 0.5;
+  /** The timer is then 1 ms late on average, and a commit waits for its leaders several times. */
+  private static final double DELAYED_LAG_SHARE = 0.1;
+
   private static final double MIN_CPU_SHARE = 0.01;
 
   /** With such a delay, even a saturated loop is a better leader. */
@@ -48,6 +51,7 @@ public final class HealthMonitor implements LoopComponent {
   private final FrameBudget frameBudget;
   private final Collection<ReplicaDriver> replicas;
   private final SlownessDetector detector = new SlownessDetector();
+  private final CpuShare cpuShare = new CpuShare();
   private long intervalStartNanos;
   private long intervalLagNanos;
   private double utilization;
@@ -106,15 +110,19 @@ public final class HealthMonitor implements LoopComponent {
     return getSlowness().getDelayMillis() >= NANOSECONDS.toMillis(MIN_BLOCKED_NANOS);
   }
 
-  /**
-   * Returns whether the timer is overdue most of the time, although the loop mostly does not run.
-   */
-  boolean isStarved() {
-    return lagShare > STARVED_SHARE && utilization < STARVED_SHARE;
+  /** Returns whether the loop makes its calls wait. */
+  boolean isDelayed() {
+    return lagShare > DELAYED_LAG_SHARE;
   }
 
-  boolean isPersistentlySlow() {
-    return detector.isPersistent();
+  /** See {@link CpuShare}. */
+  double getCpuShare() {
+    return cpuShare.getShare();
+  }
+
+  /** Returns the delay that makes the loop slow if it has had no interruption, and else 0. */
+  long getPersistentDelayMillis() {
+    return detector.isPersistent() ? getSlowness().getDelayMillis() : 0;
   }
 
   /** See {@link SlownessDetector#isFarFaster}. */
@@ -132,8 +140,13 @@ public final class HealthMonitor implements LoopComponent {
    * shared core, only the lag of the timer still rises.
    */
   double getLoad() {
-    // Steal time stretches all work, and is no part of the utilization.
-    return Math.min(1, utilization / Math.max(MIN_CPU_SHARE, 1 - stealShare)) + lagShare;
+    // Steal time stretches all work, and is no part of the utilization. Nor is the wait for a
+    // core, which only the lag shows.
+    double busyShare =
+        Math.max(
+            utilization / Math.max(MIN_CPU_SHARE, 1 - stealShare),
+            lagShare / CpuShare.SATURATED_LAG_SHARE);
+    return Math.min(1, busyShare) + lagShare;
   }
 
   @Override
@@ -200,6 +213,8 @@ public final class HealthMonitor implements LoopComponent {
     stealShare += SMOOTHING_FACTOR * (environment.getStealShare() - stealShare);
     double lagSample = Math.min(1, (double) intervalLagNanos / (nowNanos - intervalStartNanos));
     lagShare += SMOOTHING_FACTOR * (lagSample - lagShare);
+    boolean isLeading = replicas.stream().anyMatch(replica -> replica.getRaft().isLeader());
+    cpuShare.addSample(utilization, lagShare, environment.getStealShare(), isLeading);
     intervalLagNanos = 0;
     intervalStartNanos = nowNanos;
     // The peers of a silent node are about to get its leaders.

@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.server.loop.placement;
 
+import static io.cedarleaf.tx.server.loop.replica.TransferUrgency.PLANNED;
+import static io.cedarleaf.tx.server.loop.replica.TransferUrgency.URGENT;
+
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.server.frame.RecordKind;
@@ -11,12 +14,12 @@ import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.messaging.FrameBatcher;
 import io.cedarleaf.tx.server.loop.replica.PeerReports;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.server.loop.replica.TransferUrgency;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotSender;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
@@ -34,6 +39,9 @@ import java.util.function.Supplier;
 public final class LeaderBalancer implements LoopComponent {
   private static final int DRAIN_INTERVAL_TICKS = 10;
 
+  /** How long a drain waits for slow starts. `node drain` waits for 120 s by default. */
+  private static final long DRAIN_TIMEOUT_NANOS = Duration.ofSeconds(90).toNanos();
+
   /**
    * The load of both loops must reflect one move before the next. Not in ticks, because a saturated
    * loop skips most of those.
@@ -42,9 +50,6 @@ public final class LeaderBalancer implements LoopComponent {
 
   /** An imbalance must last for this many intervals, so that a compaction moves no leader. */
   private static final int MIN_IMBALANCE_COUNT = 3;
-
-  /** Two shards for each loop of a triple, and the metadata group. */
-  private static final int MAX_FEW_REPLICA_COUNT = 7;
 
   private static final int MAX_UNAPPLIED_COUNT = 256;
 
@@ -67,6 +72,7 @@ public final class LeaderBalancer implements LoopComponent {
   private final LoadEstimator estimator;
   private final CutLinkRule cutLinkRule;
   private final SlowStart slowStart = new SlowStart();
+  private final SuccessorSelector selector;
   private final FrameBatcher frameBatcher;
   private final SnapshotSender snapshotSender;
   private final Collection<ReplicaDriver> replicas;
@@ -76,10 +82,12 @@ public final class LeaderBalancer implements LoopComponent {
   private long lastReportNanos;
   private int imbalanceCount;
   private boolean isCatchingUp;
+  private boolean isStarved;
   private boolean isAvoided;
   private boolean reportedSlow;
   private boolean stopping;
   private boolean draining;
+  private long drainStartNanos;
   private OptionalLong drainObservedNanos = OptionalLong.empty();
   private long handoverDeadlineNanos;
 
@@ -94,7 +102,8 @@ public final class LeaderBalancer implements LoopComponent {
       Collection<ReplicaDriver> replicas) {
     this.context = context;
     this.health = health;
-    this.estimator = new LoadEstimator(health, callCountPoller);
+    this.estimator = new LoadEstimator(context, health, callCountPoller, replicas);
+    this.selector = new SuccessorSelector(context, health, estimator, slowStart);
     this.cutLinkRule = new CutLinkRule(context, health, cutNodeIds);
     this.disk = disk;
     this.frameBatcher = frameBatcher;
@@ -107,6 +116,14 @@ public final class LeaderBalancer implements LoopComponent {
   /** Returns whether clients should prefer other nodes: this loop would only delay their calls. */
   public boolean isAvoided() {
     return isAvoided;
+  }
+
+  /** See {@link ReplicaDriver.Host#chooseSuccessor}. */
+  public Optional<Integer> chooseSuccessor(
+      ReplicaDriver replica, TransferUrgency urgency, IntPredicate filter) {
+    Optional<Integer> successorId = selector.findSuccessor(replica, urgency, filter);
+    successorId.ifPresent(nodeId -> estimator.recordTransfer(replica, nodeId));
+    return successorId;
   }
 
   public void handOverLeadership(Runnable callback) {
@@ -129,6 +146,7 @@ public final class LeaderBalancer implements LoopComponent {
       return;
     }
     drainObservedNanos = OptionalLong.of(observedNanos);
+    drainStartNanos = draining ? drainStartNanos : context.getNowNanos();
     draining = value;
     replicas.forEach(this::sendReport);
   }
@@ -142,33 +160,37 @@ public final class LeaderBalancer implements LoopComponent {
         || reportedSlow != health.isSlow()) {
       lastReportNanos = context.getTaskStartNanos();
       isCatchingUp = replicas.stream().anyMatch(LeaderBalancer::isCatchingUp);
+      isStarved = replicas.stream().anyMatch(this::isStarvedInGroup);
       reportedSlow = health.isSlow();
       cutLinkRule.updateDecision();
       replicas.forEach(this::sendReport);
       // mutation scrub-diverged-leader: delete statement
-      evacuateLeaders((replica, _) -> replica.isQuarantined(), Integer.MAX_VALUE);
+      evacuateLeaders((replica, _) -> replica.isQuarantined());
     }
-    isAvoided =
-        (isCatchingUp || health.isSlow())
-            && replicas.stream().noneMatch(replica -> replica.getRaft().isLeader());
-    boolean isBalanceDue = context.getTaskStartNanos() - lastBalanceNanos >= BALANCE_INTERVAL_NANOS;
+    boolean isLeading = replicas.stream().anyMatch(replica -> replica.getRaft().isLeader());
+    isAvoided = (isCatchingUp || isStarved || health.isSlow()) && !isLeading;
+    long intervalNanos = context.getTaskStartNanos() - lastBalanceNanos;
+    boolean isBalanceDue = intervalNanos >= BALANCE_INTERVAL_NANOS;
     if (isBalanceDue) {
       lastBalanceNanos = context.getTaskStartNanos();
-      estimator.finishInterval(replicas);
-      slowStart.countLeaders(replicas, lastBalanceNanos);
+      estimator.finishInterval(intervalNanos);
+      slowStart.addProgress(BALANCE_INTERVAL_NANOS, isLeading);
     }
     if (stopping) {
-      evacuateLeaders((_, _) -> true, Integer.MAX_VALUE);
+      evacuateLeaders((_, _) -> true);
       completeHandover();
     } else if (cutLinkRule.mustYield() && !draining) {
       // One node cannot lead all groups at a load that makes a loop yield.
-      evacuateLeaders((replica, _) -> listSuccessors(replica).size() > 1, Integer.MAX_VALUE);
-    } else if (draining) {
-      if (health.isSlow() || tickNumber % DRAIN_INTERVAL_TICKS == 0) {
-        evacuateLeaders((_, _) -> true, 1);
+      evacuateLeaders((replica, _) -> selector.listAcceptingIds(replica).size() > 1);
+    } else if (draining && isDrainOverdue()) {
+      evacuateLeaders((_, _) -> true);
+    } else if (draining || health.isSlow()) {
+      if (health.isSlow()) {
+        evacuateLeaders(this::servesBetter);
       }
-    } else if (health.isSlow()) {
-      evacuateLeaders(this::servesBetter, Integer.MAX_VALUE);
+      if (draining && tickNumber % DRAIN_INTERVAL_TICKS == 0) {
+        drainLeader();
+      }
     } else if (isBalanceDue) {
       balanceLeaders();
     }
@@ -181,6 +203,14 @@ public final class LeaderBalancer implements LoopComponent {
         && (replica.isRecovering() || (replica.isRunning() && hasUnappliedBacklog(replica)));
   }
 
+  /** A replica that has received the log but is still applying it could not serve as leader. */
+  private static boolean isCaughtUp(ReplicaDriver replica) {
+    return replica.isRunning()
+        && !replica.getRaft().isRecovering()
+        && !replica.isQuarantined()
+        && !hasUnappliedBacklog(replica);
+  }
+
   private static boolean hasUnappliedBacklog(ReplicaDriver replica) {
     RaftReplica raft = replica.getRaft();
     return raft.getCommitIndex() - raft.getAppliedIndex() > MAX_UNAPPLIED_COUNT;
@@ -191,12 +221,6 @@ public final class LeaderBalancer implements LoopComponent {
     RaftReplica raft = replica.getRaft();
     boolean isDiskBlocked = health.getDiskWaitNanos() >= HealthMonitor.MIN_BLOCKED_NANOS;
     raft.reportDiskBlocked(context.getNodeId(), isDiskBlocked);
-    // A replica that has received the log but is still applying it could not serve as leader.
-    boolean caughtUp =
-        replica.isRunning()
-            && !raft.isRecovering()
-            && !replica.isQuarantined()
-            && !hasUnappliedBacklog(replica);
     int diskSeconds = disk.getSpaceMonitor().getRemainingSeconds();
     boolean isSpaceLow = diskSeconds < ReplicaDriver.AMPLE_DISK_SECONDS;
     ReplicaReport report =
@@ -209,7 +233,7 @@ public final class LeaderBalancer implements LoopComponent {
             .setDiskBlocked(isDiskBlocked)
             .setOnlyLoadsBlocked(disk.areOnlyLoadsBlocked())
             .setAcceptsLeadership(
-                caughtUp
+                isCaughtUp(replica)
                     && context.isWarm()
                     && !health.isSlow()
                     && !stopping
@@ -220,6 +244,9 @@ public final class LeaderBalancer implements LoopComponent {
             .setSlow(health.isSlow())
             .setInBackoff(health.isInBackoff() || isCatchingUp)
             .setLoadPercent((int) Math.round(100 * health.getLoad()))
+            .setCallRate(estimator.getCallRate(replica))
+            .setSlowStartPercent(slowStart.getRemainingPercent())
+            .setWithheldCpuPercent((int) Math.round(100 * (1 - health.getCpuShare())))
             .build();
     for (int nodeId : replica.getMemberIds()) {
       if (nodeId != context.getNodeId()) {
@@ -239,57 +266,83 @@ public final class LeaderBalancer implements LoopComponent {
   /** Relieves this loop once an imbalance has lasted, or else returns at most one leader. */
   private void balanceLeaders() {
     List<ReplicaDriver> leaders = listLeaders();
-    // A transfer of the oracle would delay every commit.
-    int metadataGroup = context.getShardMap().getMetadataGroup();
-    List<ReplicaDriver> shards =
-        leaders.stream().filter(replica -> replica.getGroup() != metadataGroup).toList();
+    List<ReplicaDriver> shards = leaders.stream().filter(each -> !isOracle(each)).toList();
     // The most expensive shard stays and gets room. It could overload any other loop too.
-    // But loops with few replicas have nothing else to move off a host that withholds its cores.
-    boolean releasesLastShard =
-        shards.size() == 1 && replicas.size() <= MAX_FEW_REPLICA_COUNT && health.isStarved();
-    int keptCount = releasesLastShard ? 0 : 1;
+    List<ReplicaDriver> cheapShards = shards.subList(0, Math.max(0, shards.size() - 1));
     List<ReplicaDriver> candidates =
-        shards.stream()
-            .limit(Math.max(0, shards.size() - keptCount))
+        leaders.stream()
             .filter(this::isMovable)
+            .sorted(Comparator.comparing(this::isOracle))
             .toList();
-    if (candidates.stream().anyMatch(replica -> findRelievingNode(replica).isPresent())) {
-      if (++imbalanceCount >= MIN_IMBALANCE_COUNT) {
+    Function<ReplicaDriver, IntPredicate> filters =
+        replica -> nodeId -> relievesLoop(replica, nodeId, cheapShards.contains(replica));
+    if (candidates.stream()
+        .anyMatch(
+            each ->
+                selector.findSuccessor(each, getUrgency(each), filters.apply(each)).isPresent())) {
+      if (++imbalanceCount >= getMinImbalanceCount()) {
         imbalanceCount = 0;
-        relieveLoop(candidates);
+        candidates.forEach(
+            each -> transferWithBackoff(each, getUrgency(each), filters.apply(each)));
       }
       return;
     }
     imbalanceCount = 0;
     for (ReplicaDriver replica : PlacementRule.isLight(health.getLoad()) ? leaders : shards) {
-      int preferredId = Sharding.getTargetNodes(context.getMap(), replica.getGroup()).getFirst();
       if (isMovable(replica)
-          && isStable(replica, preferredId)
-          && estimator
-              .createRule(replica)
-              .permitsReturn(estimator.getPeerLoad(replica, preferredId))
-          && transferWithBackoff(replica, preferredId)) {
+          && transferWithBackoff(replica, PLANNED, nodeId -> permitsReturn(replica, nodeId))) {
         return;
       }
     }
   }
 
-  private void relieveLoop(List<ReplicaDriver> candidates) {
-    for (ReplicaDriver replica : candidates) {
-      findRelievingNode(replica)
-          .filter(id -> slowStart.permitsTransfer(id, estimator.createRule(replica).isOverloaded()))
-          .filter(id -> transferWithBackoff(replica, id))
-          .ifPresent(slowStart::recordTransfer);
-    }
+  /** A congested loop has less time before it refuses requests, and a starved one more evidence. */
+  private int getMinImbalanceCount() {
+    return !PlacementRule.isCongested(health.getLoad()) ? MIN_IMBALANCE_COUNT : isStarved ? 1 : 2;
   }
 
-  /** An overloaded loop is worse than one that was slow earlier, so it ignores a backoff. */
-  private Optional<Integer> findRelievingNode(ReplicaDriver replica) {
+  private boolean isOracle(ReplicaDriver replica) {
+    return replica.getGroup() == context.getShardMap().getMetadataGroup();
+  }
+
+  private boolean isOverloaded(ReplicaDriver replica) {
+    return estimator.createRule(replica).isOverloaded();
+  }
+
+  private TransferUrgency getUrgency(ReplicaDriver replica) {
+    return isOverloaded(replica) ? URGENT : PLANNED;
+  }
+
+  private boolean isStarvedInGroup(ReplicaDriver replica) {
+    return selector.listAcceptingIds(replica).stream().anyMatch(id -> isStarvedBeside(replica, id));
+  }
+
+  /** Returns whether this loop delays its calls, and gets far less CPU time than nodeId. */
+  private boolean isStarvedBeside(ReplicaDriver replica, int nodeId) {
+    // mutation placement-starved-loop: replace `health.isDelayed()` with `false`
+    return health.isDelayed()
+        && PlacementRule.isStarved(selector.getCpuShareRatio(replica, nodeId));
+  }
+
+  /**
+   * An overloaded loop is worse than one that was slow or starved earlier. A hot shard and the
+   * oracle, whose transfer delays every commit, leave only a starved loop.
+   */
+  private boolean relievesLoop(ReplicaDriver replica, int nodeId, boolean isCheap) {
     PlacementRule rule = estimator.createRule(replica);
-    return listSuccessors(replica).stream()
-        .filter(nodeId -> rule.isOverloaded() || isStable(replica, nodeId))
-        .filter(nodeId -> rule.relievesLoop(estimator.getPeerLoad(replica, nodeId)))
-        .findFirst();
+    double targetLoad = selector.getTargetLoad(replica, nodeId);
+    return (rule.isOverloaded() || isStable(replica, nodeId))
+        && ((isCheap && rule.relievesLoop(targetLoad))
+            || (!isOracle(replica)
+                && !estimator.isHot(replica)
+                && rule.relievesOverloadedLoop(targetLoad))
+            || (isStarvedBeside(replica, nodeId) && rule.relievesStarvedLoop(targetLoad)));
+  }
+
+  private boolean permitsReturn(ReplicaDriver replica, int nodeId) {
+    return nodeId == Sharding.getTargetNodes(context.getMap(), replica.getGroup()).getFirst()
+        && isStable(replica, nodeId)
+        && estimator.createRule(replica).permitsReturn(selector.getTargetLoad(replica, nodeId));
   }
 
   /** Returns whether nodeId would serve the group of replica better than this slow loop does. */
@@ -297,23 +350,24 @@ public final class LeaderBalancer implements LoopComponent {
     if (!health.isFarFaster(nodeId)) {
       return false;
     }
-    List<Integer> voterIds = replica.getVoterIds();
-    long healthyCount = voterIds.stream().filter(id -> getAcceptingNanos(replica, id) >= 0).count();
+    boolean isNeededForQuorum =
+        selector.listAcceptingIds(replica).size() <= replica.getVoterIds().size() / 2;
     PlacementRule rule = estimator.createRule(replica);
-    double targetLoad = estimator.getPeerLoad(replica, nodeId);
+    double targetLoad = selector.getTargetLoad(replica, nodeId);
     return health.isBlocked()
         || (health.isCpuSlow() && rule.relievesSlowCpu(targetLoad))
-        || rule.permitsEvacuation(
-            targetLoad, healthyCount <= voterIds.size() / 2, health.isPersistentlySlow());
+        || rule.permitsEvacuation(targetLoad, isNeededForQuorum, health.getPersistentDelayMillis());
   }
 
+  /** A successor would repeat a snapshot, which only an overloaded loop accepts. */
   private boolean isMovable(ReplicaDriver replica) {
     Transfer last = transfersByGroup.get(replica.getGroup());
+    // mutation placement-overloaded-snapshot-sender: replace `isOverloaded(replica)` with `false`
     // mutation membership-balancer-snapshot-receiver: replace
     // `!hasLaggingSnapshotReceiver(replica)` with `true`
     return (last == null || context.getNowNanos() - last.startNanos() >= last.backoffNanos())
-        && !snapshotSender.isSending(replica)
-        && !hasLaggingSnapshotReceiver(replica);
+        && (isOverloaded(replica)
+            || (!snapshotSender.isSending(replica) && !hasLaggingSnapshotReceiver(replica)));
   }
 
   /** Only the sender of a snapshot keeps the later entries, so a successor would repeat it. */
@@ -328,14 +382,17 @@ public final class LeaderBalancer implements LoopComponent {
   }
 
   private boolean isStable(ReplicaDriver replica, int nodeId) {
-    return getAcceptingNanos(replica, nodeId) >= STABLE_NANOS
-        && !replica.getPeerReports().getReport(nodeId).getInBackoff();
+    return selector.getAcceptingNanos(replica, nodeId) >= STABLE_NANOS
+        && !replica.getPeerReports().getReport(nodeId).getInBackoff()
+        && !PlacementRule.isPeerStarved(selector.getCpuShareRatio(replica, nodeId));
   }
 
-  private boolean transferWithBackoff(ReplicaDriver replica, int nodeId) {
-    if (!transferLeadership(replica, nodeId, LoopEvent.LEADER_BALANCED)) {
+  private boolean transferWithBackoff(
+      ReplicaDriver replica, TransferUrgency urgency, IntPredicate filter) {
+    if (!replica.transferLeadership(urgency, filter)) {
       return false;
     }
+    context.countEvent(LoopEvent.LEADER_BALANCED);
     long nowNanos = context.getNowNanos();
     Transfer last = transfersByGroup.get(replica.getGroup());
     long backoffNanos =
@@ -346,55 +403,48 @@ public final class LeaderBalancer implements LoopComponent {
     return true;
   }
 
-  /**
-   * Starts up to maxCount transfers, the most expensive shard first and the oracle last. filter
-   * gets a leader and the ID of a successor.
-   */
-  private void evacuateLeaders(BiPredicate<ReplicaDriver, Integer> filter, int maxCount) {
-    List<ReplicaDriver> leaders = new ArrayList<>(listLeaders().reversed());
+  /** Returns the replicas that lead: the most expensive shard first, and the oracle last. */
+  private List<ReplicaDriver> listEvacuationOrder() {
     // A new oracle starts up to 2 s ahead of its clock. Until that has caught up, it cannot skip
-    // the
-    // read ceiling of a shard whose leader changes.
-    int metadataGroup = context.getShardMap().getMetadataGroup();
-    leaders.sort(Comparator.comparing(replica -> replica.getGroup() == metadataGroup));
-    int count = 0;
-    for (ReplicaDriver replica : leaders) {
-      for (int nodeId : listSuccessors(replica)) {
-        if (count < maxCount
-            && filter.test(replica, nodeId)
-            && transferLeadership(replica, nodeId, LoopEvent.LEADER_EVACUATED)) {
-          count++;
-          break;
-        }
+    // the read ceiling of a shard whose leader changes.
+    return listLeaders().reversed().stream().sorted(Comparator.comparing(this::isOracle)).toList();
+  }
+
+  /** Starts all transfers that pass filter, which gets a leader and the ID of a successor. */
+  private void evacuateLeaders(BiPredicate<ReplicaDriver, Integer> filter) {
+    for (ReplicaDriver replica : listEvacuationOrder()) {
+      evacuateLeader(replica, URGENT, nodeId -> filter.test(replica, nodeId));
+    }
+  }
+
+  private boolean isDrainOverdue() {
+    return context.getTaskStartNanos() - drainStartNanos >= DRAIN_TIMEOUT_NANOS;
+  }
+
+  /** Starts at most one transfer. It saturates no target while waiting would make more room. */
+  private void drainLeader() {
+    boolean isShardWaiting = false;
+    for (ReplicaDriver replica : listEvacuationOrder()) {
+      boolean hasColdVoter =
+          replica.getVoterIds().stream()
+              .anyMatch(nodeId -> selector.isInSlowStart(replica, nodeId));
+      PlacementRule rule = estimator.createRule(replica);
+      IntPredicate filter =
+          nodeId -> !hasColdVoter || rule.fitsTarget(selector.getTargetLoad(replica, nodeId));
+      if ((isShardWaiting && isOracle(replica)) || evacuateLeader(replica, PLANNED, filter)) {
+        return;
       }
+      isShardWaiting |= hasColdVoter;
     }
   }
 
-  /** Returns the voters that accept leadership: the least busy first, those in backoff last. */
-  private List<Integer> listSuccessors(ReplicaDriver replica) {
-    List<Integer> nodeIds = new ArrayList<>(replica.getVoterIds());
-    nodeIds.removeIf(nodeId -> getAcceptingNanos(replica, nodeId) < 0);
-    // The sort is stable, so this breaks its ties by group.
-    Collections.rotate(nodeIds, replica.getGroup());
-    nodeIds.sort(
-        Comparator.comparing((Integer id) -> replica.getPeerReports().getReport(id).getInBackoff())
-            .thenComparingDouble(id -> estimator.getPeerLoad(replica, id)));
-    return nodeIds;
-  }
-
-  private long getAcceptingNanos(ReplicaDriver replica, int nodeId) {
-    return replica.getPeerReports().getAcceptingNanos(nodeId, context.getNowNanos());
-  }
-
-  private boolean transferLeadership(ReplicaDriver replica, int nodeId, LoopEvent event) {
-    if (!replica.getComparison().permitsSuccessor(nodeId, getAcceptingNanos(replica, nodeId))
-        || !replica.getRaft().transferLeadership(nodeId)) {
-      return false;
+  private boolean evacuateLeader(
+      ReplicaDriver replica, TransferUrgency urgency, IntPredicate filter) {
+    boolean isStarted = replica.transferLeadership(urgency, filter);
+    if (isStarted) {
+      context.countEvent(LoopEvent.LEADER_EVACUATED);
     }
-    replica.markRaftChanged();
-    estimator.recordTransfer(replica, nodeId);
-    context.countEvent(event);
-    return true;
+    return isStarted;
   }
 
   private void completeHandover() {
@@ -409,8 +459,6 @@ public final class LeaderBalancer implements LoopComponent {
 
   /** Returns whether replica leads and a successor exists, as it does not if all nodes stop. */
   private boolean awaitsSuccessor(ReplicaDriver replica) {
-    return replica.getRaft().isLeader()
-        && replica.getVoterIds().stream()
-            .anyMatch(nodeId -> getAcceptingNanos(replica, nodeId) >= 0);
+    return replica.getRaft().isLeader() && !selector.listAcceptingIds(replica).isEmpty();
   }
 }

@@ -18,6 +18,7 @@ import io.cedarleaf.tx.server.loop.context.LoopEvent;
 import io.cedarleaf.tx.server.loop.maintenance.ReplicaComparator;
 import io.cedarleaf.tx.server.loop.replica.PeerReports;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
+import io.cedarleaf.tx.server.loop.replica.TransferUrgency;
 import io.cedarleaf.tx.server.loop.verification.ComparisonState;
 import io.cedarleaf.tx.server.loop.verification.PromotionCheck;
 import io.cedarleaf.tx.server.membership.MembershipEnvironment;
@@ -306,13 +307,7 @@ public final class MoveExecutor implements LoopComponent {
       return;
     }
     // The next leader removes this node.
-    for (int nodeId : move.getTargetNodeIdsList()) {
-      if (replica.getPeerReports().getAcceptingNanos(nodeId, context.getNowNanos()) >= 0
-          && raft.transferLeadership(nodeId)) {
-        replica.markRaftChanged();
-        return;
-      }
-    }
+    replica.transferLeadership(TransferUrgency.URGENT, move.getTargetNodeIdsList()::contains);
   }
 
   /** Proposes voterIds, with the other targets as learners, if a majority of them is healthy. */

@@ -1,44 +1,41 @@
 package io.cedarleaf.tx.server.loop.placement;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import java.time.Duration;
 
 /**
- * Limits how many of one loop's groups a round of balancing gives to a node. A process that has not
- * compiled a leader's code is several times slower than its reported load suggests, so it gets only
- * a few more than it has ever led. See journal/drill.md.
+ * Limits the load that a new process gets as a leader. Until it has compiled a leader's code and
+ * filled its record index, it is several times slower than its reported load suggests. See
+ * journal/successors.md.
  */
 final class SlowStart {
-  private static final int GROWTH_DIVISOR = 4;
+  /** The time from its first leadership after which a process is as fast as its peers. */
+  private static final long DURATION_NANOS = Duration.ofSeconds(40).toNanos();
 
-  private final Multiset<Integer> leaderIds = HashMultiset.create();
-  private final Map<Integer, Integer> peakCountsByNodeId = new HashMap<>();
+  /** The limit for a process whose progress is half of this one's. */
+  private static final double HALFWAY_COST = 0.5;
 
-  /** Must be called before each round. A node that has been silent may be a new process. */
-  void countLeaders(Collection<ReplicaDriver> replicas, long nowNanos) {
-    leaderIds.clear();
-    replicas.forEach(replica -> leaderIds.add(replica.getLeaderId()));
-    leaderIds.forEachEntry((nodeId, count) -> peakCountsByNodeId.merge(nodeId, count, Math::max));
-    peakCountsByNodeId
-        .keySet()
-        .removeIf(
-            nodeId ->
-                replicas.stream()
-                    .noneMatch(each -> each.getPeerReports().hasCurrentReport(nodeId, nowNanos)));
+  private long progressNanos;
+
+  /** Counts elapsedNanos, from the first call with isLeading on. */
+  void addProgress(long elapsedNanos, boolean isLeading) {
+    if (isLeading || progressNanos > 0) {
+      progressNanos = Math.min(DURATION_NANOS, progressNanos + elapsedNanos);
+    }
   }
 
-  /** If isUrgent, the number of leaders may double in one round. */
-  boolean permitsTransfer(int nodeId, boolean isUrgent) {
-    int peakCount = peakCountsByNodeId.getOrDefault(nodeId, 0);
-    int growthCount = Math.max(1, isUrgent ? peakCount : peakCount / GROWTH_DIVISOR);
-    return leaderIds.count(nodeId) < peakCount + growthCount;
+  /** Returns the part of this loop's slow start that remains. */
+  int getRemainingPercent() {
+    return (int) (100 - 100 * progressNanos / DURATION_NANOS);
   }
 
-  void recordTransfer(int nodeId) {
-    leaderIds.add(nodeId);
+  /**
+   * Returns the total cost of the groups that a peer with remainingPercent may lead. Costs are
+   * measured on this process, so there is no limit for a peer that is at least as far.
+   */
+  double getCostLimit(int remainingPercent) {
+    int gapPercent = remainingPercent - getRemainingPercent();
+    return gapPercent <= 0
+        ? Double.POSITIVE_INFINITY
+        : HALFWAY_COST * (100 - remainingPercent) / gapPercent;
   }
 }

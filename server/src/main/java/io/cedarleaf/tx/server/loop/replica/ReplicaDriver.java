@@ -28,7 +28,9 @@ import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,10 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     IntentMemory getIntentMemory();
 
     void sendSnapshot(ReplicaDriver replica, int targetId, long term);
+
+    /** Returns the best successor that passes filter. The caller must start that transfer. */
+    Optional<Integer> chooseSuccessor(
+        ReplicaDriver replica, TransferUrgency urgency, IntPredicate filter);
   }
 
   private static final long NOT_LEADING = -1;
@@ -119,6 +125,8 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
             stored,
             context.getEntryPool());
     raft.setSilenceSuccessorIndex(getSuccessorIndex());
+    raft.setSuccessorChooser(
+        candidateIds -> host.chooseSuccessor(this, TransferUrgency.FORCED, candidateIds::contains));
     leaderChanges = new LeaderChangeTracker(context, raft);
     confirmations = new ConfirmationQueue(raft);
     peerReports = new PeerReports(context.getNowNanos());
@@ -156,6 +164,16 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   @Override
   public RaftReplica getRaft() {
     return raft;
+  }
+
+  /** Starts a transfer to the best voter that passes filter. Returns false if there is none. */
+  public boolean transferLeadership(TransferUrgency urgency, IntPredicate filter) {
+    boolean isStarted =
+        host.chooseSuccessor(this, urgency, filter).map(raft::transferLeadership).orElse(false);
+    if (isStarted) {
+      markRaftChanged();
+    }
+    return isStarted;
   }
 
   public ReplicaStore getStore() {

@@ -49,7 +49,7 @@ public final class ReplicaHealth {
     logger.warn("The replica of group {} is damaged, and waits for a snapshot: {}", group, cause);
     context.countEvent(LoopEvent.REPLICA_DAMAGED);
     disk.getMarks().addMark(group, Kind.DAMAGED, () -> {});
-    if (replica.getVoterIds().stream().anyMatch(raft::transferLeadership)) {
+    if (replica.transferLeadership(TransferUrgency.FORCED, _ -> true)) {
       raft.reportStoreFailing(cause);
       replica.markRaftChanged();
       context.schedule(HANDOVER_NANOS, this::endHandover);

@@ -85,10 +85,10 @@ class RollingRestartTest extends ScriptedTest {
   }
 
   private void runLoadUntil(BooleanSupplier condition) {
-    for (int count = 0; count < 1_000 && !condition.getAsBoolean(); count++) {
+    for (int count = 0; count < 1_200 && !condition.getAsBoolean(); count++) {
       runLoad(STEP_MILLIS);
     }
-    assertThat(condition.getAsBoolean()).as("the condition after 100 s of load").isTrue();
+    assertThat(condition.getAsBoolean()).as("the condition after 120 s of load").isTrue();
   }
 
   private void runLoad(int durationMillis) {

@@ -81,6 +81,10 @@ public record PlacementRule(double load, double cost) {
     return load <= 1 ? load : 1 / Math.max(MIN_TIMELY_SHARE, 2 - load);
   }
 
+  public static boolean isSaturated(double load) {
+    return load > SATURATED_LOAD;
+  }
+
   /** Returns whether requests accumulate, so that the loop would soon refuse some. */
   public static boolean isCongested(double load) {
     return load > CONGESTED_LOAD;

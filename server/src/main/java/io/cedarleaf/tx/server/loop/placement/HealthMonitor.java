@@ -30,6 +30,9 @@ public final class HealthMonitor implements LoopComponent {
   /** The weight of one interval in the average utilization, which thus covers about a second. */
   private static final double SMOOTHING_FACTOR = 0.25;
 
+  /** The same for the mean load, which covers about 3 s. */
+  private static final double MEAN_SMOOTHING_FACTOR = 0.08;
+
   /** TCP's minimum. A lossy link stalls for this long about once a second, which few probes see. */
   private static final long RETRANSMISSION_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -56,6 +59,7 @@ public final class HealthMonitor implements LoopComponent {
   private long intervalLagNanos;
   private double utilization;
   private double stealShare;
+  private double meanLoad;
   private long diskWaitNanos;
 
   /** The share of the time for which the timer is overdue. */
@@ -149,6 +153,11 @@ public final class HealthMonitor implements LoopComponent {
     return Math.min(1, busyShare) + lagShare;
   }
 
+  /** Like {@link #getLoad}, but a pause between two bursts does not count as room. */
+  double getRecentLoad() {
+    return Math.max(getLoad(), meanLoad);
+  }
+
   @Override
   public void registerHandlers(RecordHandlers handlers) {
     handlers.addListener(RecordKind.HEALTH_PROBE, HealthProbe.parser(), this::receiveProbe);
@@ -215,6 +224,7 @@ public final class HealthMonitor implements LoopComponent {
     lagShare += SMOOTHING_FACTOR * (lagSample - lagShare);
     boolean isLeading = replicas.stream().anyMatch(replica -> replica.getRaft().isLeader());
     cpuShare.addSample(utilization, lagShare, environment.getStealShare(), isLeading);
+    meanLoad += MEAN_SMOOTHING_FACTOR * (getLoad() - meanLoad);
     intervalLagNanos = 0;
     intervalStartNanos = nowNanos;
     // The peers of a silent node are about to get its leaders.

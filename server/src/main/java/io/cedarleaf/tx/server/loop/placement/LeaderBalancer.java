@@ -40,7 +40,7 @@ public final class LeaderBalancer implements LoopComponent {
   private static final int DRAIN_INTERVAL_TICKS = 10;
 
   /** How long a drain waits for slow starts. `node drain` waits for 120 s by default. */
-  private static final long DRAIN_TIMEOUT_NANOS = Duration.ofSeconds(90).toNanos();
+  private static final long DRAIN_TIMEOUT_NANOS = Duration.ofSeconds(105).toNanos();
 
   /**
    * The load of both loops must reflect one move before the next. Not in ticks, because a saturated
@@ -122,7 +122,9 @@ public final class LeaderBalancer implements LoopComponent {
   public Optional<Integer> chooseSuccessor(
       ReplicaDriver replica, TransferUrgency urgency, IntPredicate filter) {
     Optional<Integer> successorId = selector.findSuccessor(replica, urgency, filter);
-    successorId.ifPresent(nodeId -> estimator.recordTransfer(replica, nodeId));
+    successorId.ifPresent(
+        nodeId ->
+            estimator.recordTransfer(replica, nodeId, selector.getTargetCost(replica, nodeId)));
     return successorId;
   }
 
@@ -174,7 +176,8 @@ public final class LeaderBalancer implements LoopComponent {
     if (isBalanceDue) {
       lastBalanceNanos = context.getTaskStartNanos();
       estimator.finishInterval(intervalNanos);
-      slowStart.addProgress(BALANCE_INTERVAL_NANOS, isLeading);
+      slowStart.addProgress(
+          BALANCE_INTERVAL_NANOS, isLeading, PlacementRule.isSaturated(health.getLoad()));
     }
     if (stopping) {
       evacuateLeaders((_, _) -> true);
@@ -243,7 +246,7 @@ public final class LeaderBalancer implements LoopComponent {
             .setUnverifiedCopy(replica.getComparison().copyVerification.isPending())
             .setSlow(health.isSlow())
             .setInBackoff(health.isInBackoff() || isCatchingUp)
-            .setLoadPercent((int) Math.round(100 * health.getLoad()))
+            .setLoadPercent((int) Math.round(100 * health.getRecentLoad()))
             .setCallRate(estimator.getCallRate(replica))
             .setSlowStartPercent(slowStart.getRemainingPercent())
             .setWithheldCpuPercent((int) Math.round(100 * (1 - health.getCpuShare())))
@@ -353,10 +356,15 @@ public final class LeaderBalancer implements LoopComponent {
     boolean isNeededForQuorum =
         selector.listAcceptingIds(replica).size() <= replica.getVoterIds().size() / 2;
     PlacementRule rule = estimator.createRule(replica);
-    double targetLoad = selector.getTargetLoad(replica, nodeId);
+    // A lasting delay is worse than a process in slow start, which is then only ranked lower.
+    long delayMillis = health.getPersistentDelayMillis();
+    double targetLoad =
+        delayMillis > 0
+            ? estimator.getPeerLoad(replica, nodeId)
+            : selector.getTargetLoad(replica, nodeId);
     return health.isBlocked()
         || (health.isCpuSlow() && rule.relievesSlowCpu(targetLoad))
-        || rule.permitsEvacuation(targetLoad, isNeededForQuorum, health.getPersistentDelayMillis());
+        || rule.permitsEvacuation(targetLoad, isNeededForQuorum, delayMillis);
   }
 
   /** A successor would repeat a snapshot, which only an overloaded loop accepts. */

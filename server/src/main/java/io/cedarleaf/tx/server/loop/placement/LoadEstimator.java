@@ -40,6 +40,8 @@ final class LoadEstimator {
   /** The targets of the transfers that have started in this interval. */
   private final Map<Integer, Integer> successorIdsByGroup = new HashMap<>();
 
+  private double sentCost;
+
   LoadEstimator(
       LoopContext context,
       HealthMonitor health,
@@ -68,6 +70,7 @@ final class LoadEstimator {
     leaderSharesByGroup.replaceAll((_, rate) -> rate / divisor);
     sentCostsByNodeId.replaceAll((_, cost) -> UNMEASURED_FRACTION * cost);
     sentCostsByNodeId.values().removeIf(cost -> cost < MIN_TRANSFER_COST / 2);
+    sentCost *= UNMEASURED_FRACTION;
     successorIdsByGroup.clear();
   }
 
@@ -86,7 +89,6 @@ final class LoadEstimator {
   }
 
   PlacementRule createRule(ReplicaDriver replica) {
-    double sentCost = sentCostsByNodeId.values().stream().mapToDouble(cost -> cost).sum();
     return new PlacementRule(health.getLoad() - sentCost, getCost(replica));
   }
 
@@ -130,8 +132,10 @@ final class LoadEstimator {
         + sentCostsByNodeId.getOrDefault(nodeId, 0.0);
   }
 
-  void recordTransfer(ReplicaDriver replica, int nodeId) {
-    sentCostsByNodeId.merge(nodeId, Math.max(MIN_TRANSFER_COST, getCost(replica)), Double::sum);
+  /** targetCost is what the group of replica costs on nodeId. */
+  void recordTransfer(ReplicaDriver replica, int nodeId, double targetCost) {
+    sentCost += Math.max(MIN_TRANSFER_COST, getCost(replica));
+    sentCostsByNodeId.merge(nodeId, Math.max(MIN_TRANSFER_COST, targetCost), Double::sum);
     successorIdsByGroup.put(replica.getGroup(), nodeId);
   }
 }

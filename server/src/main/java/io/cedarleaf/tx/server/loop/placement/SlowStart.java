@@ -14,18 +14,34 @@ final class SlowStart {
   /** The limit for a process whose progress is half of this one's. */
   private static final double HALFWAY_COST = 0.5;
 
+  /** A saturated loop still lacks speed, and leaves the compiler little CPU time. */
+  private static final int SATURATED_DIVISOR = 3;
+
+  /** How much longer a new process takes for a leader's work. */
+  private static final double MAX_SURCHARGE = 3;
+
   private long progressNanos;
 
   /** Counts elapsedNanos, from the first call with isLeading on. */
-  void addProgress(long elapsedNanos, boolean isLeading) {
+  void addProgress(long elapsedNanos, boolean isLeading, boolean isSaturated) {
     if (isLeading || progressNanos > 0) {
-      progressNanos = Math.min(DURATION_NANOS, progressNanos + elapsedNanos);
+      progressNanos =
+          Math.min(
+              DURATION_NANOS,
+              progressNanos + (isSaturated ? elapsedNanos / SATURATED_DIVISOR : elapsedNanos));
     }
   }
 
   /** Returns the part of this loop's slow start that remains. */
   int getRemainingPercent() {
     return (int) (100 - 100 * progressNanos / DURATION_NANOS);
+  }
+
+  /** Returns the factor by which a cost grows on a peer with remainingPercent. */
+  double getCostFactor(int remainingPercent) {
+    return Math.max(
+        1,
+        (100 + MAX_SURCHARGE * remainingPercent) / (100 + MAX_SURCHARGE * getRemainingPercent()));
   }
 
   /**

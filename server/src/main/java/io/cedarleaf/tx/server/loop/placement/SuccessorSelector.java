@@ -74,7 +74,18 @@ final class SuccessorSelector {
   double getTargetLoad(ReplicaDriver replica, int nodeId) {
     return estimator.getPeerLoad(replica, nodeId)
         + EXCESS_COST_FACTOR * getExcessCost(replica, nodeId)
-        + Math.max(0, getCpuShareRatio(replica, nodeId) - 1) * estimator.getCost(replica);
+        + getTargetCost(replica, nodeId)
+        - estimator.getCost(replica);
+  }
+
+  /** Returns what the group of replica would cost on nodeId, and at least its cost here. */
+  double getTargetCost(ReplicaDriver replica, int nodeId) {
+    double slowStartFactor =
+        isInSlowStart(replica, nodeId)
+            ? slowStart.getCostFactor(getReport(replica, nodeId).getSlowStartPercent())
+            : 1;
+    return estimator.getCost(replica)
+        * Math.max(slowStartFactor, getCpuShareRatio(replica, nodeId));
   }
 
   /** Returns this loop's CPU share divided by that of nodeId. */

@@ -17,6 +17,7 @@ final class TestNode implements Environment, StorageEnvironment {
   private final BufferPool bufferPool = new BufferPool(/* poisonsMemory= */ true);
   final TransactionService service;
   long clockOffsetMicros;
+  int batchDelayMicros;
 
   private final TestCluster cluster;
   private final int nodeId;
@@ -68,6 +69,11 @@ final class TestNode implements Environment, StorageEnvironment {
   @Override
   public void requestTurn(long delayNanos) {
     // TestCluster runs a turn of every node whenever time passes.
+  }
+
+  @Override
+  public int getBatchDelayMicros() {
+    return batchDelayMicros;
   }
 
   @Override

@@ -33,9 +33,11 @@ class TimestampPacingTest extends Scenario {
     assertThat(relayRequests.getMessageCount()).isZero();
   }
 
-  @ParameterizedTest(name = "replyDelayMillis={0}")
-  @CsvSource({"0, 120", "3, 120", "30, 60"})
-  void halvesRequestRateWhileRepliesAreSlow(int replyDelayMillis, int expectedRequestCount) {
+  @ParameterizedTest(name = "replyDelayMillis={0} batchDelayMicros={1}")
+  @CsvSource({"0, 0, 120", "3, 2000, 120", "30, 0, 60", "0, 8000, 75", "0, 24000, 60"})
+  void lowersRequestRateByUpToHalfUnderLoad(
+      int replyDelayMillis, int batchDelayMicros, int expectedRequestCount) {
+    gateway.batchDelayMicros = batchDelayMicros;
     readWithReplyDelay(/* durationMillis= */ 1_200, replyDelayMillis);
     Filter requests = network.duplicate(isRequestTo(oracle.getLeader()));
     readWithReplyDelay(/* durationMillis= */ 600, replyDelayMillis);

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -244,7 +245,8 @@ public final class TimestampClient {
     sender.sendRequest(nextRound.callId);
     sentRounds.add(nextRound);
     nextRound = freeRounds.isEmpty() ? new Round() : freeRounds.removeLast();
-    long intervalNanos = sender.getRoute().computeIntervalNanos(meanRoundNanos);
+    long linkIntervalNanos = MICROSECONDS.toNanos(context.environment.getBatchDelayMicros());
+    long intervalNanos = sender.getRoute().computeIntervalNanos(meanRoundNanos, linkIntervalNanos);
     // After a pause, two requests need no interval, so a commit does not wait behind its own read.
     long creditNanos =
         isPaced ? Math.min(context.getNowNanos() - nextRoundNanos, intervalNanos) : 0;

@@ -23,7 +23,7 @@ import java.util.List;
  * @param nearRelayCount how many of the first relayIds share the requests of a busy node
  * @param includesOracle whether the oracle itself is asked, after all relayIds
  * @param intervalNanos the least time between a request and the next, while the first is unanswered
- * @param busyIntervalNanos the limit to which that interval rises while the replies are slow
+ * @param busyIntervalNanos the limit to which that interval rises under load
  * @param isPaced whether intervalNanos applies to an answered request too
  */
 record TimestampRoute(
@@ -36,7 +36,7 @@ record TimestampRoute(
   /** Requests per second to the oracle or a relay: 36% of a core at 30 us for each packet. */
   static final int MAX_REQUEST_RATE = 6_000;
 
-  /** The limit without relays, while the replies are fast. See journal/timestamp-latency.md. */
+  /** The limit without relays, while CPU time is spare. See journal/timestamp-latency.md. */
   static final int MAX_DIRECT_REQUEST_RATE = 12_000;
 
   /** Up to this size, a node whose requests are answered sends the next at once. */
@@ -49,9 +49,13 @@ record TimestampRoute(
   /** A longer interval trades latency for frames; see journal/timestamp-relays.md. */
   private static final long MIN_PACED_INTERVAL_NANOS = MICROSECONDS.toNanos(2_000);
 
-  /** Returns the least time to the next request. Slow replies may be waiting in a queue. */
-  long computeIntervalNanos(long meanRoundNanos) {
-    return Math.clamp(meanRoundNanos * 2 / 3, intervalNanos, busyIntervalNanos);
+  /**
+   * Returns the least time to the next request. Slow replies may be waiting in a queue. A long
+   * linkIntervalNanos shows that CPU time is short, and delays a commit's validations anyway.
+   */
+  long computeIntervalNanos(long meanRoundNanos, long linkIntervalNanos) {
+    return Math.clamp(
+        Math.max(meanRoundNanos * 2 / 3, linkIntervalNanos), intervalNanos, busyIntervalNanos);
   }
 
   /** Returns the route to the loop of nodeId that owns the metadata group's number. */

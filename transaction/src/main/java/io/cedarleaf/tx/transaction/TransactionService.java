@@ -233,6 +233,7 @@ public final class TransactionService {
    * Must be called at the end of each loop turn, before proposals are taken and frames are sent.
    */
   public void finishTurn() {
+    context.bulkWork.finishTurn();
     context.resultPacer.finishTurn();
     do {
       context.runDeferredTasks();

@@ -36,6 +36,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
@@ -44,6 +45,7 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -573,28 +575,63 @@ class FeedTest extends Scenario {
   }
 
   @Test
-  @DetectsMutation(name = "feed-yield", rule = "A feed's page waits while a leader is congested.")
-  void pageWaitsForACongestedLeaderButCommitsDoNot() {
+  @DetectsMutation(
+      name = "feed-yield",
+      rule = "A page of a feed's snapshot waits while a leader is congested.")
+  void snapshotPageWaitsForACongestedLeaderButCommitsAndChangesDoNot() {
     pageGateways = Suppliers.memoize(pageGateways::get);
-    options.setPartCount(TestCluster.SHARD_COUNT);
+    commit(HOME, put(HOME_KEY, OLD, ANY));
+    options.setPartCount(TestCluster.SHARD_COUNT).setIncludeSnapshot(true);
     createFeed();
-    readPage();
+    FeedPage snapshotPage = readPage();
     participant.holdCommits();
     startCommit(PARTICIPANT, put(KEY, ByteString.copyFrom(new byte[7 << 20]), ANY));
     // The probes for this commit return the load.
     submit(pageGateways.get(), createCommit(createId(PARTICIPANT), add(KEY, 1)));
     cluster.advanceMillis(500);
 
+    PendingResponse changesRead = startPage();
+    assertThat(changesRead.isDone()).isTrue();
+    request.setPosition(snapshotPage.getStartPosition());
     PendingResponse read = startPage();
-    long timestamp = submit(pageGateways.get(), createCommit(id, add(HOME_KEY, 1))).awaitCommit();
+    submit(pageGateways.get(), createCommit(id, put(HOME_KEY, NEW, ANY))).awaitCommit();
     cluster.advanceMillis(500);
     assertThat(read.isDone()).isFalse();
     cluster.advanceMillis(600);
 
     assertThat(read.isDone()).isTrue();
-    assertThat(awaitPage(read).getTransactionsList())
-        .extracting(FeedTransaction::getCommitTimestamp)
-        .containsExactly(timestamp);
+    assertThat(awaitPage(read).getRecordsList())
+        .extracting(KeyRecord::getValue)
+        .containsExactly(OLD);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-work-per-turn",
+      rule = "A loop divides its work for the pages of feeds among its turns.")
+  void commitOvertakesABurstOfPages() {
+    createFeed();
+    String firstPosition = readPage().getPosition();
+    long timestamp = 0;
+    for (int count = 0; count < 20; count++) {
+      timestamp = commit(HOME, put(HOME_KEY, ByteString.copyFrom(new byte[10_000]), ANY));
+    }
+    request.setMaxTimestamp(timestamp);
+    readPage();
+    TestNode gateway = pageGateways.get();
+    Request read = Request.newBuilder().setReadFeed(request.setPosition(firstPosition)).build();
+    List<PendingResponse> reads =
+        Stream.generate(() -> new PendingResponse(cluster, gateway, read)).limit(12).toList();
+    List<Long> pageCounts = new ArrayList<>();
+
+    gateway.service.submit(
+        new RequestView().wrap(createCommit(id, put(HOME_KEY, NEW, ANY)).build()),
+        _ -> pageCounts.add(reads.stream().filter(PendingResponse::isDone).count()));
+    cluster.runUntilIdle();
+
+    assertThat(pageCounts).singleElement().matches(count -> count < reads.size() / 2);
+    assertThat(reads)
+        .allSatisfy(page -> assertThat(awaitPage(page).getTransactionsList()).hasSize(20));
   }
 
   private Feed createFeed() {

@@ -68,7 +68,10 @@ final class TestNode implements Environment, StorageEnvironment {
 
   @Override
   public void requestTurn(long delayNanos) {
-    // TestCluster runs a turn of every node whenever time passes.
+    // TestCluster runs a turn of every node after a task, and whenever time passes.
+    if (delayNanos == 0) {
+      tasks.add(() -> {});
+    }
   }
 
   @Override

@@ -73,6 +73,16 @@ public final class FeedRequests {
     }
   }
 
+  /** Returns false for a symbolic or malformed position. */
+  public static boolean isInSnapshot(String position) {
+    try {
+      return !FeedPosition.isSymbolic(position)
+          && FeedPosition.decodePosition(position).snapshot() != null;
+    } catch (InvalidRequestException exception) {
+      return false;
+    }
+  }
+
   static void validateRequest(Request request) {
     RequestValidator.checkNotNegative("observed_timestamp", getObservedTimestamp(request));
     if (request.hasCreateFeed()) {
@@ -113,8 +123,7 @@ public final class FeedRequests {
           "after_timestamp is %d and max_timestamp is %d; expected a lower after_timestamp, or neither with resolve_only"
               .formatted(read.getAfterTimestamp(), read.getMaxTimestamp()));
     }
-    if (FeedPosition.isSymbolic(read.getPosition())
-        || FeedPosition.decodePosition(read.getPosition()).snapshot() != null) {
+    if (FeedPosition.isSymbolic(read.getPosition()) || isInSnapshot(read.getPosition())) {
       throw createInvalid(
           "max_timestamp and resolve_only need the position of a page or transaction after the snapshot");
     }

@@ -78,10 +78,12 @@ public final class FeedCommand {
 
     void printLine(byte[] json) {
       // Unlike println, this leaves the flush to the check for write errors.
-      output
-          .getOut()
-          .append(TerminalText.escapeJson(new String(json, UTF_8).stripTrailing()))
-          .append(System.lineSeparator());
+      output.getOut().write(formatLine(json));
+    }
+
+    static String formatLine(byte[] json) {
+      return TerminalText.escapeJson(new String(json, UTF_8).stripTrailing())
+          + System.lineSeparator();
     }
 
     private static String formatFeed(Feed feed) {
@@ -208,8 +210,11 @@ public final class FeedCommand {
                   output
                       .getErr()
                       .println("The snapshot omits a lost value of " + LostValues.formatKey(key)));
-      page.getTransactionsList()
-          .forEach(transaction -> printLine(JsonFeedResponses.formatTransaction(transaction)));
+      // One thread formats only about 30,000 saves a second.
+      page.getTransactionsList().parallelStream()
+          .map(transaction -> formatLine(JsonFeedResponses.formatTransaction(transaction)))
+          .toList()
+          .forEach(output.getOut()::write);
       if (output.getOut().checkError() || System.out.checkError()) {
         throw new CommandException("cannot write to standard output");
       }

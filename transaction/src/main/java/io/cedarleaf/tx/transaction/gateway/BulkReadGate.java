@@ -4,6 +4,7 @@ import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.wire.FeedRequests;
 import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
@@ -12,9 +13,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Delays the pages of feeds and backups while a loop is congested, so that they lag and leave the
- * time to commits. Their readers wait for each page, so a delay lowers their rate. The node's
- * memory budget bounds the waiting requests.
+ * Delays the pages of backups and of feeds' snapshots while a loop is congested, so that they lag
+ * and leave the time to commits. Their readers wait for each page, so a delay lowers their rate.
+ * The node's memory budget bounds the waiting requests.
  */
 final class BulkReadGate {
   /** Under a lasting congestion, a reader still gets a page this often. */
@@ -64,7 +65,8 @@ final class BulkReadGate {
   }
 
   private static boolean isBulkRead(ClientRequest request) {
-    return request.type == Request.BodyCase.READ_FEED
+    return (request.type == Request.BodyCase.READ_FEED
+            && FeedRequests.isInSnapshot(request.getMessage().getReadFeed().getPosition()))
         || (request.type == Request.BodyCase.MAINTENANCE
             && request.getMessage().getMaintenance().hasReadPage());
   }

@@ -10,14 +10,11 @@ import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.FeedPosition.SnapshotCursor;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.ShardMap;
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.FeedPage;
-import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
@@ -28,6 +25,7 @@ import io.cedarleaf.tx.transaction.proto.FeedCall;
 import io.cedarleaf.tx.transaction.proto.FeedRange;
 import io.cedarleaf.tx.transaction.proto.FeedRecord;
 import io.cedarleaf.tx.transaction.proto.FeedReply;
+import io.cedarleaf.tx.transaction.runtime.BulkWorkQueue;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -196,19 +194,53 @@ final class FeedRead {
         client,
         changedShards,
         createCall().setReadChanges(range),
-        replies -> finishLoad(start, position, replies));
+        replies -> mergeChanges(start, position, replies));
   }
 
   private int getShardBytes() {
     return Math.min(pageBytes, MAX_LOAD_BYTES / Math.max(1, changedShards.size()));
   }
 
-  private void finishLoad(FeedPosition start, FeedPosition position, List<FeedReply> replies) {
+  private void mergeChanges(FeedPosition start, FeedPosition position, List<FeedReply> replies) {
     if (hasMaxTimestamp()) {
       FeedGateway.checkNotInFuture(position, FeedGateway.findOracleTimestamp(replies));
     }
+    var merger =
+        new FeedMerger(
+            replies,
+            FeedPosition.createBoundAbove(resolvedTimestamp),
+            pageBytes,
+            /* permitsExcess= */ !hasMaxTimestamp(),
+            bound -> formatPosition(position.withNext(bound)));
+    runMerger(
+        merger,
+        () -> {
+          page.addAllTransactions(merger.getTransactions());
+          sizeBytes = merger.getSizeBytes();
+          finishLoad(start, position, merger.getEnd(), replies);
+        });
+  }
+
+  /** Merges in several turns, and then runs callback. */
+  private void runMerger(FeedMerger merger, Runnable callback) {
+    BulkWorkQueue bulkWork = gateway.context.bulkWork;
+    bulkWork.runTask(
+        () -> {
+          if (!client.isActive()) {
+            return;
+          }
+          bulkWork.recordWork(merger.mergeTransactions(BulkWorkQueue.BYTES_PER_TURN));
+          if (merger.isFinished()) {
+            FeedGateway.runOrRefuse(client, callback);
+          } else {
+            runMerger(merger, callback);
+          }
+        });
+  }
+
+  private void finishLoad(
+      FeedPosition start, FeedPosition position, EntryPosition end, List<FeedReply> replies) {
     EntryPosition resolvedEnd = FeedPosition.createBoundAbove(resolvedTimestamp);
-    EntryPosition end = mergeChanges(position, resolvedEnd, replies);
     boolean isComplete =
         end.equals(resolvedEnd) || EntryPositions.ORDER.compare(resolvedEnd, position.next()) <= 0;
     page.setCaughtUp(isComplete && !reusesResolvedTimestamp && !hasMaxTimestamp());
@@ -243,44 +275,6 @@ final class FeedRead {
         MIN_SUGGESTED_SPAN, (long) (span * Math.min(MAX_SPAN_GROWTH, TARGET_INTERVAL_FILL / fill)));
   }
 
-  /** Adds the transactions of replies to page, and returns the position that follows them. */
-  private EntryPosition mergeChanges(
-      FeedPosition position, EntryPosition resolvedEnd, List<FeedReply> replies) {
-    EntryPosition end = resolvedEnd;
-    List<FeedTransaction> parts = new ArrayList<>();
-    for (FeedReply reply : replies) {
-      // mutation feed-whole-transactions: delete statement
-      end = EntryPositions.selectEarlier(end, reply.getEnd());
-      parts.addAll(reply.getTransactionsList());
-    }
-    // Each reply is in order already, so this only merges them.
-    parts.sort(FeedRead::compareTransactions);
-    for (int index = 0; index < parts.size(); ) {
-      FeedTransaction first = parts.get(index);
-      EntryPosition start = FeedPosition.createBoundAt(first);
-      if (sizeBytes >= pageBytes || EntryPositions.ORDER.compare(start, end) >= 0) {
-        return EntryPositions.selectEarlier(end, start);
-      }
-      FeedTransaction.Builder merged = first.toBuilder();
-      while (++index < parts.size() && compareTransactions(first, parts.get(index)) == 0) {
-        merged.mergeFrom(parts.get(index));
-      }
-      FeedTransaction transaction =
-          merged
-              .setPosition(formatPosition(position.withNext(FeedPosition.createBoundAfter(first))))
-              .build();
-      long transactionBytes =
-          transaction.getSerializedSize() + MessageValues.measureExpansion(transaction);
-      // mutation feed-interval-size: replace condition with `false`
-      if (hasMaxTimestamp() && sizeBytes + transactionBytes > pageBytes) {
-        return start;
-      }
-      page.addTransactions(transaction);
-      sizeBytes += transactionBytes;
-    }
-    return end;
-  }
-
   /** Returns the next spanPerByte, after a page of sizeBytes that has covered span. */
   private double estimateSpan(long span) {
     if (!page.getCaughtUp()) {
@@ -289,11 +283,6 @@ final class FeedRead {
     return sizeBytes < MIN_SAMPLE_FILL * pageBytes
         ? hint.spanPerByte() * MAX_SPAN_GROWTH
         : span * TARGET_FILL / sizeBytes;
-  }
-
-  private static int compareTransactions(FeedTransaction left, FeedTransaction right) {
-    int order = Long.compare(left.getCommitTimestamp(), right.getCommitTimestamp());
-    return order != 0 ? order : TransactionIds.ORDER.compare(left.getId(), right.getId());
   }
 
   private FeedPart getFeedPart(FeedPosition position) {

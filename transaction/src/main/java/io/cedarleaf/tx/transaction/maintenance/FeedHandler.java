@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of the calls for change feeds. */
 public final class FeedHandler {
+  /** A load from the store reports its work later, so its start counts as this much. */
+  private static final int STORE_LOAD_WORK_BYTES = 16 << 10;
+
   private final Leadership leadership;
   private final FeedTable table;
   private final FeedExpirer expirer;
@@ -105,7 +108,7 @@ public final class FeedHandler {
         case RESOLVE ->
             fetchTimestamp(oracleTimestamp -> resolveChanges(oracleTimestamp, this::sendFeed));
         case READ_CHANGES ->
-            resolveUpTo(call.getReadChanges().getMaxTimestamp(), this::loadChanges);
+            resolveUpTo(call.getReadChanges().getMaxTimestamp(), this::enqueueLoad);
         case READ_SNAPSHOT -> resolveUpTo(getSnapshot(), this::loadSnapshotPage);
         case EXPIRE -> adoptExpiries();
         case BODY_NOT_SET ->
@@ -227,6 +230,15 @@ public final class FeedHandler {
       }
     }
 
+    private void enqueueLoad() {
+      leadership.context.bulkWork.runTask(
+          () -> {
+            if (leadership.isActiveBefore(deadlineNanos)) {
+              loadChanges();
+            }
+          });
+    }
+
     private void loadChanges() {
       FeedRange range = call.getReadChanges();
       // A resolution that overtakes the load must not raise this bound.
@@ -240,6 +252,7 @@ public final class FeedHandler {
         return;
       }
       leadership.context.countEvent(Event.FEED_STORE_READ);
+      leadership.context.bulkWork.recordWork(STORE_LOAD_WORK_BYTES);
       leadership.store.loadChangeRows(
           range.getStart(),
           maxTimestamp,
@@ -255,6 +268,7 @@ public final class FeedHandler {
       FeedRange range = call.getReadChanges();
       MemoryReservation reservation = leadership.reservations.createReservation(Use.FEED_ROWS);
       long rowBytes = rows.measureContentBytes();
+      leadership.context.bulkWork.recordWork(rowBytes);
       boolean isLarge = rowBytes > Math.max(range.getSizeBytes(), ResultPacer.MIN_RESULT_BYTES);
       // mutation size-feed-rows: replace condition with `false`
       if (isLarge && !reservation.tryResize(rowBytes)) {
@@ -275,6 +289,7 @@ public final class FeedHandler {
             if (loaded.hasRefusal()) {
               responder.sendResponse(loaded);
             } else if (!refuseIfRecoverable(wasSalvaging, hasLostValue(loaded))) {
+              leadership.context.bulkWork.recordWork(loaded.getSerializedSize());
               List<FeedTransaction> transactions =
                   decoder.buildTransactions(loaded.getReadResult().getRecordsList());
               // mutation size-feed-deletes: replace condition with `false`

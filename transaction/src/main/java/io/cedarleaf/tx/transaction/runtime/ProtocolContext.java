@@ -23,6 +23,7 @@ final class ProtocolContext {
   public final TransactionOptions options;
   public final CongestionDetector congestion;
   public final ResultPacer resultPacer;
+  public final BulkWorkQueue bulkWork;
   public final LoopMemory memory;
 
   /** For the traces that this loop's leaders send without being asked. */
@@ -55,6 +56,7 @@ final class ProtocolContext {
     this.congestion = new CongestionDetector(environment.getNowNanos());
     this.memory = new LoopMemory(environment);
     this.resultPacer = new ResultPacer(environment);
+    this.bulkWork = new BulkWorkQueue(environment);
     // A reply to a call of an earlier start must not match a call of this one.
     this.nextCallId = environment.getIncarnation();
   }

@@ -8,6 +8,8 @@ const SHRINK_DIVISOR = 4;
 /** After a page within this part of the timeout, one of twice the size still has a margin. */
 const TIMEOUT_DIVISOR = 3;
 const MAX_READ_COUNT = 64;
+/** A read that is this much slower than the fastest has waited, as further ones would. */
+const MAX_QUEUE_MILLIS = 300;
 /** What the consumers of all parts may have in flight or buffered. Pages are about half full. */
 const MAX_BUFFER_BYTES = Math.min(128 << 20, getHeapStatistics().heap_size_limit / 16);
 
@@ -18,6 +20,7 @@ const MAX_BUFFER_BYTES = Math.min(128 << 20, getHeapStatistics().heap_size_limit
 export class FeedPageSizer {
   readonly #requestedBytes: number;
   readonly #maxGrowthMillis: number;
+  #minElapsedMillis = Infinity;
   sizeBytes: number;
   readCount = 1;
 
@@ -33,11 +36,14 @@ export class FeedPageSizer {
     this.#raiseSize(DEFAULT_PAGE_BYTES, elapsedMillis);
   }
 
-  /** Records a read with max_timestamp. Either way, the bytes in flight double per round trip. */
+  /** Records a read with max_timestamp. Fast ones double the bytes in flight per round trip. */
   recordInterval(page: FeedPage, elapsedMillis: number): void {
     const previousBytes = this.sizeBytes;
     this.#raiseSize(MAX_PAGE_BYTES, elapsedMillis);
-    if (this.sizeBytes !== previousBytes || elapsedMillis > this.#maxGrowthMillis) return;
+    this.#minElapsedMillis = Math.min(this.#minElapsedMillis, elapsedMillis);
+    const maxMillis = Math.min(this.#maxGrowthMillis, this.#minElapsedMillis + MAX_QUEUE_MILLIS);
+    if (elapsedMillis > maxMillis) this.readCount = Math.max(1, this.readCount - 1);
+    if (elapsedMillis > maxMillis || this.sizeBytes !== previousBytes) return;
     const partCount = parseInt(page.position.slice(2, 4), 16);
     const maxCount = Math.floor(MAX_BUFFER_BYTES / partCount / this.sizeBytes);
     this.readCount = Math.max(1, Math.min(this.readCount + 1, maxCount, MAX_READ_COUNT));

@@ -87,11 +87,6 @@ public final class FeedClient {
     return new FeedPrefetcher(client, template, maxBufferBytes);
   }
 
-  /** For a consumer that sends its own reads. A non-zero maxSizeBytes limits their size_bytes. */
-  public FeedPageSizer createPageSizer(int maxSizeBytes) {
-    return new FeedPageSizer(maxSizeBytes, client.getOptions().timeout(), /* maxBufferBytes= */ 0);
-  }
-
   /**
    * Executes a creation or deletion with a new observed_timestamp, unless it has one. So no send
    * that a paused node holds back can undo a later call.

@@ -9,7 +9,7 @@ import java.time.Duration;
  * Chooses size_bytes for the reads of one consumer, and how many of them run at once. A page must
  * arrive within the request's timeout, or its resends never end. One thread at a time.
  */
-public final class FeedPageSizer {
+final class FeedPageSizer {
   private static final int MIN_PAGE_BYTES = 16 << 10;
   private static final int SHRINK_DIVISOR = 4;
 
@@ -21,6 +21,9 @@ public final class FeedPageSizer {
 
   private static final int MAX_READ_COUNT = 64;
 
+  /** A read that is this much slower than the fastest has waited, as further ones would. */
+  private static final long MAX_QUEUE_NANOS = 300_000_000;
+
   private final int requestedBytes;
   private final long maxGrowthNanos;
 
@@ -29,6 +32,7 @@ public final class FeedPageSizer {
 
   private int sizeBytes;
   private int readCount = 1;
+  private long minElapsedNanos = Long.MAX_VALUE;
 
   FeedPageSizer(int requestedBytes, Duration timeout, long maxBufferBytes) {
     this.maxBufferBytes = maxBufferBytes;
@@ -37,7 +41,7 @@ public final class FeedPageSizer {
     this.sizeBytes = requestedBytes == 0 ? Limits.DEFAULT_FEED_PAGE_BYTES : requestedBytes;
   }
 
-  public int getSizeBytes() {
+  int getSizeBytes() {
     return sizeBytes;
   }
 
@@ -53,16 +57,19 @@ public final class FeedPageSizer {
   }
 
   /** Records that a read without max_timestamp has returned page after elapsedNanos. */
-  public void recordPage(FeedPage page, long elapsedNanos) {
+  void recordPage(FeedPage page, long elapsedNanos) {
     raiseSize(
         isBusy(page) ? Limits.MAX_FEED_PAGE_BYTES : Limits.DEFAULT_FEED_PAGE_BYTES, elapsedNanos);
   }
 
-  /** Records a read with max_timestamp. Either way, the bytes in flight double per round trip. */
+  /** Records a read with max_timestamp. Fast ones double the bytes in flight per round trip. */
   void recordInterval(FeedPage page, long elapsedNanos) {
     int previousBytes = sizeBytes;
     raiseSize(Limits.MAX_FEED_PAGE_BYTES, elapsedNanos);
-    if (sizeBytes == previousBytes && elapsedNanos <= maxGrowthNanos) {
+    minElapsedNanos = Math.min(minElapsedNanos, elapsedNanos);
+    if (elapsedNanos > Math.min(maxGrowthNanos, minElapsedNanos + MAX_QUEUE_NANOS)) {
+      readCount = Math.max(1, readCount - 1);
+    } else if (sizeBytes == previousBytes) {
       int partCount = FeedPosition.decodePosition(page.getPosition()).partCount();
       long maxCount = Math.min(MAX_READ_COUNT, maxBufferBytes / partCount / sizeBytes);
       readCount = (int) Math.max(1, Math.min(readCount + 1, maxCount));
@@ -82,7 +89,7 @@ public final class FeedPageSizer {
   }
 
   /** Records that a read has ended as UNAVAILABLE, which includes a timeout, or as OVERLOADED. */
-  public void recordFailure() {
+  void recordFailure() {
     // mutation feed-page-shrinks: delete statement
     sizeBytes = Math.max(sizeBytes / SHRINK_DIVISOR, Math.min(sizeBytes, MIN_PAGE_BYTES));
     readCount = Math.max(1, readCount / SHRINK_DIVISOR);

@@ -167,13 +167,14 @@ class FeedPrefetchTest extends ScriptedTest {
             .map(cluster::waitFor)
             .filter(response -> response.getOutcome().getStatus() == TransactionStatus.COMMITTED)
             .count();
-    cluster.waitUntil("all commits have arrived", () -> receivedIds.size() >= commitCount);
+    cluster.runUntil(() -> receivedIds.size() >= commitCount, SECOND.multipliedBy(30));
     cluster.runFor(SECOND.multipliedBy(3));
     isStopped = true;
     cluster.runFor(SECOND);
 
     assertThat(commitCount).isGreaterThan(commits.size() * 9L / 10);
-    assertThat(receivedIds).hasSize((int) commitCount).doesNotHaveDuplicates();
+    assertThat((long) receivedIds.size()).isEqualTo(commitCount);
+    assertThat(receivedIds.stream().distinct().count()).isEqualTo(commitCount);
     assertThat(pages.getLast().getCaughtUp()).isTrue();
     for (int index = 1; index < pages.size(); index++) {
       assertThat(pages.get(index).getStartPosition()).isEqualTo(pages.get(index - 1).getPosition());

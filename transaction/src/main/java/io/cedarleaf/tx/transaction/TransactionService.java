@@ -233,7 +233,9 @@ public final class TransactionService {
    * Must be called at the end of each loop turn, before proposals are taken and frames are sent.
    */
   public void finishTurn() {
-    context.bulkWork.finishTurn();
+    if (context.bulkWork.finishTurn(context.congestion.getLoad(), context.getNowNanos())) {
+      context.environment.requestTurn(0);
+    }
     context.resultPacer.finishTurn();
     do {
       context.runDeferredTasks();

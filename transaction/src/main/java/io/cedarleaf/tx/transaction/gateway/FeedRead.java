@@ -229,7 +229,7 @@ final class FeedRead {
           if (!client.isActive()) {
             return;
           }
-          bulkWork.recordWork(merger.mergeTransactions(BulkWorkQueue.BYTES_PER_TURN));
+          bulkWork.recordWork(merger.mergeTransactions(BulkWorkQueue.MAX_TURN_BYTES));
           if (merger.isFinished()) {
             FeedGateway.runOrRefuse(client, callback);
           } else {

@@ -3,28 +3,38 @@ package io.cedarleaf.tx.transaction.runtime;
 import java.util.ArrayDeque;
 
 /**
- * Limits the work that a loop does for the pages of feeds in one turn, so that a burst of them
- * delays no commit for long. Turns grow longer with the load, so pages then get less of the time. A
- * task's request holds credits, which bound the queue. See journal/feed-prefetch.md.
+ * Limits the work that a loop does for the pages of feeds in one turn, so that they get the time
+ * that commits leave. A task's request holds credits, which bound the queue. See
+ * journal/feed-prefetch.md.
  */
 public final class BulkWorkQueue {
   /** About a millisecond of decoding, merging or encoding. */
-  public static final int BYTES_PER_TURN = 128 << 10;
+  public static final int MAX_TURN_BYTES = 128 << 10;
 
-  private final Environment environment;
+  /** Above this load in percent, each LOAD_PER_HALVING halves the work of a turn. */
+  private static final int MAX_IDLE_LOAD = 35;
+
+  private static final int LOAD_PER_HALVING = 6;
+  private static final int MAX_HALVING_COUNT = 7;
+
+  /** What readers get under any load: 2 MB/s, or about 2% of the loop's time. */
+  private static final int MAX_NANOS_PER_BYTE = 500;
+
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
-  /** The work of this turn, and the excess of earlier ones. */
-  private long usedBytes;
+  /** Negative after a task that has exceeded it. */
+  private long remainingBytes = MAX_TURN_BYTES;
 
-  BulkWorkQueue(Environment environment) {
-    this.environment = environment;
+  private long lastTurnNanos;
+
+  BulkWorkQueue(long nowNanos) {
+    lastTurnNanos = nowNanos;
   }
 
   /** Runs task now, or at the end of a later turn. It must report its work to recordWork. */
   public void runTask(Runnable task) {
     // mutation feed-work-per-turn: replace condition with `true`
-    if (tasks.isEmpty() && usedBytes < BYTES_PER_TURN) {
+    if (tasks.isEmpty() && remainingBytes > 0) {
       task.run();
     } else {
       tasks.add(task);
@@ -32,16 +42,21 @@ public final class BulkWorkQueue {
   }
 
   public void recordWork(long sizeBytes) {
-    usedBytes += sizeBytes;
+    remainingBytes -= sizeBytes;
   }
 
-  public void finishTurn() {
-    while (!tasks.isEmpty() && usedBytes < BYTES_PER_TURN) {
+  /** load is that of {@link CongestionDetector}. Returns whether tasks need another turn. */
+  public boolean finishTurn(int load, long nowNanos) {
+    while (!tasks.isEmpty() && remainingBytes > 0) {
       tasks.remove().run();
     }
-    usedBytes = Math.max(0, usedBytes - BYTES_PER_TURN);
-    if (!tasks.isEmpty()) {
-      environment.requestTurn(0);
-    }
+    // mutation feed-work-load: replace `load - MAX_IDLE_LOAD` with `0`
+    int halvingCount = Math.clamp((load - MAX_IDLE_LOAD) / LOAD_PER_HALVING, 0, MAX_HALVING_COUNT);
+    long minBytes = (nowNanos - lastTurnNanos) / MAX_NANOS_PER_BYTE;
+    lastTurnNanos = nowNanos;
+    remainingBytes =
+        Math.min(
+            MAX_TURN_BYTES, remainingBytes + Math.max(minBytes, MAX_TURN_BYTES >> halvingCount));
+    return !tasks.isEmpty();
   }
 }

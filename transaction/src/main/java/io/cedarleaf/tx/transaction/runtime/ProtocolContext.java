@@ -56,7 +56,7 @@ final class ProtocolContext {
     this.congestion = new CongestionDetector(environment.getNowNanos());
     this.memory = new LoopMemory(environment);
     this.resultPacer = new ResultPacer(environment);
-    this.bulkWork = new BulkWorkQueue(environment);
+    this.bulkWork = new BulkWorkQueue(environment.getNowNanos());
     // A reply to a call of an earlier start must not match a call of this one.
     this.nextCallId = environment.getIncarnation();
   }

@@ -82,11 +82,25 @@ class FeedPrefetchTest extends ScriptedTest {
     finishReader();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @Test
   @DetectsMutation(
       name = "feed-prefetch-gap",
       rule = "A reader reads the rest of an interval whose page has ended early.")
+  void readerReturnsABurstThatExceedsItsInterval() {
+    sendSaves(200);
+    for (int count = 0; count < 100; count++) {
+      sendSave(NOTE_BYTES);
+    }
+    sendSaves(200);
+    cluster.runFor(SECOND);
+
+    startReader();
+
+    finishReader();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
   void readerReturnsEachCommitOnceAfterBurstsAndFailovers(int seed) {
     var random = new SplittableRandom(seed);
     for (int round = 0; round < 24; round++) {
@@ -167,7 +181,7 @@ class FeedPrefetchTest extends ScriptedTest {
             .map(cluster::waitFor)
             .filter(response -> response.getOutcome().getStatus() == TransactionStatus.COMMITTED)
             .count();
-    cluster.runUntil(() -> receivedIds.size() >= commitCount, SECOND.multipliedBy(30));
+    cluster.runUntil(() -> receivedIds.size() >= commitCount, SECOND.multipliedBy(15));
     cluster.runFor(SECOND.multipliedBy(3));
     isStopped = true;
     cluster.runFor(SECOND);

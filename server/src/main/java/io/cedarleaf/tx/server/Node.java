@@ -68,6 +68,7 @@ public final class Node implements Closeable {
   private final AdminService admin;
   private final CountDownLatch decommissioned = new CountDownLatch(1);
   private @Nullable LoopGroup loops;
+  private @Nullable MapStore mapStore;
   private @Nullable NodeMonitor monitor;
 
   private Node(
@@ -127,6 +128,7 @@ public final class Node implements Closeable {
                 hasDedicatedCores,
                 loopGroup::isWarm,
                 loopGroup::setCoreUsage));
+    requireNonNull(mapStore).addListener(map -> reservation.updateMap(map, loopGroup.getNodeId()));
     requireNonNull(monitor).registerReservationMetric(reservation::isActive);
   }
 
@@ -234,6 +236,7 @@ public final class Node implements Closeable {
                 error -> handleFatalError(directory, error)));
     loopGroup.start();
     loops = loopGroup;
+    mapStore = maps;
     // No frame and no request reaches a loop before the first increment.
     rollbackDetector.startCounting(
         maps::getMap, loopIndex -> loopGroup.getThreads().get(loopIndex).getDurableLogEnd());

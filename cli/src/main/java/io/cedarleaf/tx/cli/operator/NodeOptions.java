@@ -156,8 +156,8 @@ final class NodeOptions {
 
   /**
    * Shortens commits by a tenth to a fifth beside a network tunnel; see journal/time-breakdown.md.
-   * Off by default, because a node cannot tell a tunnel from a second node, whose loops would be
-   * pinned to the same cores.
+   * Off by default, because a second node's loops would be pinned to the same cores. It is needed
+   * only where the cluster map cannot rule that node out, as in a cluster of up to five nodes.
    */
   @Option(
       names = "--dedicated-cores",

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.cpu;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.os.CLibrary;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,17 +20,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reserves a core for each event loop while the node is busy and alone on its cores. A commit wakes
+ * Reserves a core for each event loop while the {@link ReservationPolicy} permits. A commit wakes
  * about twenty threads in turn, and each could otherwise wait for the time slice of a background
  * thread. See journal/core-reservation.md.
  */
 public final class CoreReservation implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(CoreReservation.class);
   private static final long SAMPLE_INTERVAL_MILLIS = 500;
-  private static final int MIN_PERMITTING_SAMPLE_COUNT = 2;
 
   private final int loopCount;
-  private final boolean hasDedicatedCores;
+  private final ReservationPolicy policy;
   private final BooleanSupplier isWarm;
   private final Consumer<CoreUsage> usageListener;
   private final ScheduledExecutorService timer =
@@ -37,7 +37,7 @@ public final class CoreReservation implements Closeable {
           Thread.ofPlatform().daemon().name("core-reservation").factory());
   private @Nullable ThreadPinner pinner;
   private CoreTimes lastTimes = new CoreTimes(0, 0, 0, 0, 0);
-  private long permittingSampleCount;
+  private volatile boolean hasOwnMachine;
   private volatile boolean active;
 
   /**
@@ -50,7 +50,7 @@ public final class CoreReservation implements Closeable {
       BooleanSupplier isWarm,
       Consumer<CoreUsage> usageListener) {
     this.loopCount = loopCount;
-    this.hasDedicatedCores = hasDedicatedCores;
+    this.policy = new ReservationPolicy(hasDedicatedCores);
     this.isWarm = isWarm;
     this.usageListener = usageListener;
     if (CLibrary.IS_LINUX_64 && Runtime.getRuntime().availableProcessors() > loopCount) {
@@ -58,6 +58,11 @@ public final class CoreReservation implements Closeable {
           timer.scheduleWithFixedDelay(
               this::updateReservation, 0, SAMPLE_INTERVAL_MILLIS, MILLISECONDS);
     }
+  }
+
+  /** Takes note of a map in which this node has the ID nodeId. */
+  public void updateMap(ClusterMap map, int nodeId) {
+    hasOwnMachine = ReservationPolicy.hasOwnMachine(map, nodeId);
   }
 
   public boolean isActive() {
@@ -72,9 +77,8 @@ public final class CoreReservation implements Closeable {
   private void updateReservation() {
     try {
       BitSet cores = ThreadPinner.getNodeCores();
-      permittingSampleCount = sampleCores(cores) ? permittingSampleCount + 1 : 0;
       boolean wasActive = active;
-      active = permittingSampleCount >= MIN_PERMITTING_SAMPLE_COUNT;
+      active = sampleCores(cores);
       if (active || wasActive) {
         pinner = pinner == null ? new ThreadPinner(loopCount) : pinner;
         pinner.placeThreads(cores, active);
@@ -94,7 +98,9 @@ public final class CoreReservation implements Closeable {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
     CoreTimes times = lastTimes.subtractTimes(earlierTimes);
     usageListener.accept(times.computeUsage(cores.cardinality()));
-    return times.permitsPinning(hasDedicatedCores)
+    double elapsedNanos = (double) times.totalNanos() / cores.cardinality();
+    double loopWaitShare = pinner == null ? 0 : pinner.pollLoopWaitNanos() / elapsedNanos;
+    return policy.recordSample(times, hasOwnMachine, loopWaitShare)
         && isWarm.getAsBoolean()
         && cores.cardinality() > loopCount
         // With a CPU quota, the JVM counts fewer.

@@ -73,4 +73,9 @@ record CoreTimes(
     boolean isBusyAndAlone = processNanos > totalNanos / 4 && otherProcessNanos < totalNanos / 8;
     return (hasDedicatedCores || isBusyAndAlone) && idleNanos > totalNanos / 100;
   }
+
+  /** Returns whether this process is loaded, and others leave time for the idle class. */
+  boolean permitsPinningBesideOthers() {
+    return processNanos > totalNanos / 10 && idleNanos > totalNanos / 16;
+  }
 }

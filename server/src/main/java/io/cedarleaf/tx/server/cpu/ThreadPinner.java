@@ -1,11 +1,13 @@
 package io.cedarleaf.tx.server.cpu;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +25,9 @@ public final class ThreadPinner {
   private final int loopCount;
   private final boolean canLeaveIdleClass = LinuxScheduler.canLeaveIdleClass();
   private Map<Integer, ThreadPlacement> placementsByThreadId = Map.of();
+
+  /** For each pinned loop, its total time in the run queue as of the last poll. */
+  private final Map<Integer, Long> waitNanosByThreadId = new HashMap<>();
 
   ThreadPinner(int loopCount) {
     this.loopCount = loopCount;
@@ -63,9 +68,13 @@ public final class ThreadPinner {
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
       for (Path task : tasks) {
         int threadId = Integer.parseInt(task.getFileName().toString());
+        String name = isPinned ? readFile(task.resolve("comm")) : "";
+        if (ThreadPlacement.isLoop(name)) {
+          waitNanosByThreadId.computeIfAbsent(threadId, ThreadPinner::readWaitNanos);
+        }
         ThreadPlacement placement =
             isPinned
-                ? ThreadPlacement.choosePlacement(readName(task), nodeCores, loopCount)
+                ? ThreadPlacement.choosePlacement(name, nodeCores, loopCount)
                 : new ThreadPlacement(nodeCores, false);
         placements.put(threadId, placement);
         if (threadId != MAIN_THREAD_ID && !placement.equals(placementsByThreadId.get(threadId))) {
@@ -74,6 +83,19 @@ public final class ThreadPinner {
       }
     }
     placementsByThreadId = placements;
+    waitNanosByThreadId.keySet().removeIf(id -> !isPinned || !placements.containsKey(id));
+  }
+
+  /**
+   * Returns the longest time for which a pinned loop has waited for its core since the last call.
+   */
+  long pollLoopWaitNanos() {
+    long maxWaitNanos = 0;
+    for (Map.Entry<Integer, Long> entry : waitNanosByThreadId.entrySet()) {
+      long totalNanos = readWaitNanos(entry.getKey());
+      maxWaitNanos = Math.max(maxWaitNanos, totalNanos - entry.setValue(totalNanos));
+    }
+    return maxWaitNanos;
   }
 
   /** Waits for a running action, so that none pins its thread after the threads are restored. */
@@ -88,9 +110,16 @@ public final class ThreadPinner {
     }
   }
 
-  private static String readName(Path task) {
+  /** Returns 0 without scheduler statistics. See the kernel's scheduler/sched-stats.rst. */
+  private static long readWaitNanos(int threadId) {
+    List<String> fields =
+        Splitter.on(' ').splitToList(readFile(TASK_DIRECTORY.resolve(threadId + "/schedstat")));
+    return fields.size() < 2 ? 0 : Long.parseLong(fields.get(1));
+  }
+
+  private static String readFile(Path path) {
     try {
-      return Files.readString(task.resolve("comm"));
+      return Files.readString(path);
     } catch (IOException threadEnded) {
       return "";
     }

@@ -11,6 +11,10 @@ record ThreadPlacement(BitSet cores, boolean isIdleClass) {
   private static final Pattern IO_NAME = Pattern.compile("log-|store-|client-port");
   private static final Pattern BACKGROUND_NAME = Pattern.compile("disk-|rocksdb|C[12] Compiler");
 
+  static boolean isLoop(String threadName) {
+    return LOOP_NAME.matcher(threadName).lookingAt();
+  }
+
   /**
    * Gives each loop one of the first nodeCores, and the log, store and client port threads the
    * others. Background threads get the idle time of those others: on a loop's core, one could be

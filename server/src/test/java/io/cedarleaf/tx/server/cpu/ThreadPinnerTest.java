@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -55,6 +56,40 @@ class ThreadPinnerTest {
       }
       for (ExecutorService thread : new ExecutorService[] {loop, log, disk, store, child}) {
         assertThat(readPlacement(thread)).isEqualTo(unpinned);
+      }
+    }
+  }
+
+  @Test
+  void measuresTheWaitOfLoopsOnlyWhileTheyArePinned() throws Exception {
+    BitSet nodeCores = ThreadPinner.getNodeCores();
+    assumeTrue(nodeCores.cardinality() >= 2 && Files.exists(Path.of("/proc/self/schedstat")));
+    var pinner = new ThreadPinner(1);
+    var stopped = new AtomicBoolean();
+    Runnable busyTask =
+        () -> {
+          while (!stopped.get()) {
+            Thread.onSpinWait();
+          }
+        };
+
+    // Both threads get the same core, so each waits while the other runs.
+    try (var loop = createThread("loop-0-1-1");
+        var otherLoop = createThread("loop-0-2-1")) {
+      try {
+        loop.execute(busyTask);
+        otherLoop.execute(busyTask);
+        for (int count = 0; pinner.pollLoopWaitNanos() == 0; count++) {
+          assertThat(count).isLessThan(1_000);
+          pinner.placeThreads(nodeCores, true);
+          Thread.sleep(20);
+        }
+        pinner.placeThreads(nodeCores, false);
+        Thread.sleep(20);
+        assertThat(pinner.pollLoopWaitNanos()).isZero();
+      } finally {
+        stopped.set(true);
+        pinner.placeThreads(nodeCores, false);
       }
     }
   }

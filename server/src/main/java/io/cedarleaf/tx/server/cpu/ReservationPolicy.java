@@ -1,0 +1,72 @@
+package io.cedarleaf.tx.server.cpu;
+
+import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import java.util.List;
+
+/**
+ * Decides from each sample whether a node reserves cores. A second node on them would pin its loops
+ * to the same ones, and a busy process would starve the threads of the idle class.
+ */
+final class ReservationPolicy {
+  static final int BACKOFF_SAMPLE_COUNT = 120;
+  private static final int MIN_PERMITTING_SAMPLE_COUNT = 2;
+
+  /** A smaller cluster is often a trial in containers, which hide that they share a machine. */
+  private static final int MIN_MEMBER_COUNT = 6;
+
+  /**
+   * Beside a network tunnel, a pinned loop waits for up to 0.3. Two saturated ones wait for 0.5.
+   */
+  private static final double MAX_LOOP_WAIT_SHARE = 0.4;
+
+  private final boolean hasDedicatedCores;
+  private int permittingSampleCount;
+  private int backoffSampleCount;
+
+  ReservationPolicy(boolean hasDedicatedCores) {
+    this.hasDedicatedCores = hasDedicatedCores;
+  }
+
+  /** Returns whether map shows that no other member runs on the machine of nodeId. */
+  static boolean hasOwnMachine(ClusterMap map, int nodeId) {
+    NodeDescriptor self = map.getNodes(nodeId);
+    String host = getHost(self);
+    List<NodeDescriptor> peers =
+        map.getNodesList().stream()
+            .filter(node -> node.getNodeId() != nodeId)
+            .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
+            .toList();
+    return peers.size() + 1 >= MIN_MEMBER_COUNT
+        && !host.startsWith("127.")
+        && peers.stream()
+            .noneMatch(
+                peer ->
+                    peer.getMachineId().equals(self.getMachineId()) || getHost(peer).equals(host));
+  }
+
+  /**
+   * Returns whether cores are reserved until the next sample.
+   *
+   * @param loopWaitShare the fraction of the sample's time for which a pinned loop waited for its
+   *     core, or 0 if the loops were not pinned
+   */
+  boolean recordSample(CoreTimes times, boolean hasOwnMachine, double loopWaitShare) {
+    backoffSampleCount =
+        loopWaitShare > MAX_LOOP_WAIT_SHARE
+            ? BACKOFF_SAMPLE_COUNT
+            : Math.max(0, backoffSampleCount - 1);
+    boolean isPermitted =
+        times.permitsPinning(hasDedicatedCores)
+            || (hasOwnMachine && backoffSampleCount == 0 && times.permitsPinningBesideOthers());
+    permittingSampleCount =
+        isPermitted ? Math.min(permittingSampleCount + 1, MIN_PERMITTING_SAMPLE_COUNT) : 0;
+    return permittingSampleCount == MIN_PERMITTING_SAMPLE_COUNT;
+  }
+
+  private static String getHost(NodeDescriptor node) {
+    return HostAndPort.fromString(node.getPeerAddress()).getHost();
+  }
+}

@@ -186,6 +186,7 @@ public final class Messenger {
   private static Urgency getUrgency(MessageType type) {
     return switch (type) {
       case GET_TIMESTAMP, TIMESTAMP, RELAY_TIMESTAMP, RELAYED_TIMESTAMP -> Urgency.IMMEDIATE;
+      case VALIDATED -> Urgency.BATCHED_REPLY;
       default -> Urgency.NORMAL;
     };
   }

@@ -50,6 +50,12 @@ public final class FrameBatcher implements LoopComponent {
   /** A frame goes this much early rather than have a timer and a turn of its own. */
   private static final long TIMER_SLACK_NANOS = MILLISECONDS.toNanos(1);
 
+  /**
+   * A frame of replies also carries the calls that wait, so two busy nodes send in turn, and a
+   * validation waits for one frame instead of two. See journal/frame-waits.md.
+   */
+  private static final int REPLIES_PER_INTERVAL = 4;
+
   /** A reply gets no answer, so one unanswered frame is no sign of a cut link. */
   static final int MIN_UNANSWERED_FRAME_COUNT = 2;
 
@@ -214,17 +220,18 @@ public final class FrameBatcher implements LoopComponent {
       context.countEvent(LoopEvent.FRAME_SPLIT);
       sendFrame(link);
     }
+    long intervalNanos = Math.max(budget.getIntervalNanos(), link.peerIntervalNanos);
     long dueNanos =
         switch (urgency) {
           case IMMEDIATE -> link.sentNanos;
-          case NORMAL ->
-              link.sentNanos + Math.max(budget.getIntervalNanos(), link.peerIntervalNanos);
+          case BATCHED_REPLY -> link.sentNanos + intervalNanos / REPLIES_PER_INTERVAL;
+          case NORMAL -> link.sentNanos + intervalNanos;
           case LAZY -> context.getTaskStartNanos() + Environment.MAX_LAZY_DELAY_NANOS;
         };
     if (link.frame.isEmpty() || dueNanos - link.dueNanos < 0) {
       link.dueNanos = dueNanos;
     }
-    if (urgency == Urgency.NORMAL) {
+    if (urgency == Urgency.NORMAL || urgency == Urgency.BATCHED_REPLY) {
       link.pacedRecordCount++;
       link.pacedOffsetSumNanos += context.getTaskStartNanos() - link.sentNanos;
     }

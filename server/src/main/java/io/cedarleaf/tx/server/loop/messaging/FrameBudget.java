@@ -170,6 +170,7 @@ public final class FrameBudget implements LoopComponent {
     meanDelayNanos += (delayNanos - meanDelayNanos) / SMOOTHING_TICKS;
     aggregating =
         delayNanos > 0
+            && hasTooManyLinks()
             && estimateAggregationRatio()
                 < (aggregating ? AGGREGATION_END_RATIO : AGGREGATION_START_RATIO);
     if (aggregating) {
@@ -180,6 +181,15 @@ public final class FrameBudget implements LoopComponent {
   private long getMaxFrameRate() {
     long baseRate = context.getOptions().batching().maxFrameRate();
     return isSmallCluster() ? baseRate * SMALL_CLUSTER_RATE_FACTOR : baseRate;
+  }
+
+  /**
+   * Returns whether the direct links would exceed the frame rate even at the longest delay. Below
+   * that, forwarding each message costs the loops more than its frames save.
+   */
+  private boolean hasTooManyLinks() {
+    long frameCountPerDelay = 2L * (context.getGrid().getNodeCount() - 1);
+    return frameCountPerDelay * SECONDS.toNanos(1) > getMaxFrameRate() * MAX_DELAY_NANOS;
   }
 
   private boolean isQueueing() {

@@ -86,6 +86,46 @@ final class BatchingTest {
   }
 
   @Test
+  void sendsBatchedReplyAfterAQuarterOfTheIntervalWithTheWaitingCalls() {
+    frameBatcher.observeFrame(PEER_ID, 24_000, /* hasPayload= */ true);
+    sendRecord(PEER_ID, Urgency.NORMAL);
+    frameBatcher.flush();
+    sendRecord(PEER_ID, Urgency.NORMAL);
+    sendRecord(PEER_ID, Urgency.BATCHED_REPLY);
+    advanceTime(4);
+    assertThat(frames).hasSize(1);
+
+    advanceTime(2);
+    assertThat(frames).extracting(frame -> frame.records().size()).containsExactly(1, 2);
+  }
+
+  /** The 50 direct links need 4,167 frames a second at the longest delay. */
+  @ParameterizedTest
+  @CsvSource({"4000, true", "4500, false"})
+  void usesTwoHopsOnlyIfTheLongestDelayCannotHoldTheFrameRate(int maxFrameRate, boolean expected) {
+    var limitedBudget =
+        new FrameBudget(
+            new LoopContext(
+                context.getIdentity(),
+                context.getMap(),
+                LoopOptions.DEFAULT.withMaxFrameRate(maxFrameRate),
+                environment,
+                () -> {}));
+    for (int tick = 1; tick <= 200; tick++) {
+      for (int count = 0; count < 100; count++) {
+        limitedBudget.countMessage();
+        limitedBudget.countFrame();
+      }
+      environment.nowNanos += TickTimer.TICK_NANOS;
+      limitedBudget.recordRoundTrip(MILLISECONDS.toNanos(4));
+      limitedBudget.tick(tick);
+    }
+
+    assertThat(limitedBudget.getDelayNanos()).isEqualTo(FrameBudget.MAX_DELAY_NANOS);
+    assertThat(limitedBudget.isAggregating()).isEqualTo(expected);
+  }
+
+  @Test
   void countsTheWaitOfEachPacedRecord() {
     frameBatcher.observeFrame(PEER_ID, 5_000, /* hasPayload= */ true);
     sendRecord(PEER_ID, Urgency.NORMAL);

@@ -29,6 +29,12 @@ public final class FrameBudget implements LoopComponent {
 
   private static final double AGGREGATION_END_RATIO = 1;
 
+  /** Sixty nodes were faster without two hops at 1.5 times their frame rate. */
+  private static final double MAX_DIRECT_RATE_FACTOR = 1.5;
+
+  /** The replies to validations do not wait for the whole interval, which adds direct frames. */
+  private static final double REPLY_FRAME_FACTOR = 1.2;
+
   /**
    * With so few peers, turns batch by themselves as the load grows, so the frame rate is higher.
    */
@@ -184,12 +190,12 @@ public final class FrameBudget implements LoopComponent {
   }
 
   /**
-   * Returns whether the direct links would exceed the frame rate even at the longest delay. Below
-   * that, forwarding each message costs the loops more than its frames save.
+   * Returns whether the direct links would far exceed the frame rate even at the longest delay.
+   * Otherwise forwarding each message costs more than its frames save. See journal/frame-waits.md.
    */
   private boolean hasTooManyLinks() {
-    long frameCountPerDelay = 2L * (context.getGrid().getNodeCount() - 1);
-    return frameCountPerDelay * SECONDS.toNanos(1) > getMaxFrameRate() * MAX_DELAY_NANOS;
+    double directRate = 2e9 * (context.getGrid().getNodeCount() - 1) / MAX_DELAY_NANOS;
+    return directRate > MAX_DIRECT_RATE_FACTOR * getMaxFrameRate();
   }
 
   private boolean isQueueing() {
@@ -211,6 +217,7 @@ public final class FrameBudget implements LoopComponent {
       return Double.POSITIVE_INFINITY;
     }
     return NodeGrid.estimateFrameRate(2 * messageRate, neighborCount, intervalNanos)
-        / NodeGrid.estimateFrameRate(messageRate, grid.getNodeCount() - 1, meanDelayNanos);
+        / NodeGrid.estimateFrameRate(messageRate, grid.getNodeCount() - 1, meanDelayNanos)
+        / REPLY_FRAME_FACTOR;
   }
 }

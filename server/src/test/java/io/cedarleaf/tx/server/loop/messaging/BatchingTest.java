@@ -101,8 +101,8 @@ final class BatchingTest {
 
   /** The 50 direct links need 4,167 frames a second at the longest delay. */
   @ParameterizedTest
-  @CsvSource({"4000, true", "4500, false"})
-  void usesTwoHopsOnlyIfTheLongestDelayCannotHoldTheFrameRate(int maxFrameRate, boolean expected) {
+  @CsvSource({"2700, true", "2900, false"})
+  void usesTwoHopsOnlyIfDirectLinksFarExceedTheFrameRate(int maxFrameRate, boolean expected) {
     var limitedBudget =
         new FrameBudget(
             new LoopContext(

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.cli.common.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ final class FullBackupWriter {
     Target selectDirectory(long snapshot) throws IOException, InterruptedException;
   }
 
-  private record ShardResult(PageFile.Summary file, MaintenanceState state) {}
+  private record ShardResult(int shard, PageFile.Summary file, MaintenanceState state) {}
 
   private final ClusterConnection connection;
   private final RateLimiter limiter;
@@ -61,14 +62,27 @@ final class FullBackupWriter {
     }
   }
 
+  /** Adjacent shards tend to have one leader, so those that are copied at once are far apart. */
+  static List<Integer> orderShards(int shardCount, int parallelism) {
+    int stride = Math.ceilDiv(shardCount, parallelism);
+    return IntStream.range(0, shardCount)
+        .boxed()
+        .sorted(Comparator.comparingInt(shard -> shard % stride))
+        .toList();
+  }
+
   private Manifest writeFiles(
       Target directory, PinnedSnapshot snapshot, Progress progress, Instant startTime)
       throws IOException, InterruptedException {
+    List<Integer> shards = orderShards(connection.getShardCount(), connection.parallelism);
     List<ShardResult> results =
         ClusterConnection.runTasks(
-            connection.getShardCount(),
-            connection.parallelism,
-            shard -> copyShard(directory, snapshot, shard, progress));
+                shards.size(),
+                connection.parallelism,
+                index -> copyShard(directory, snapshot, shards.get(index), progress))
+            .stream()
+            .sorted(Comparator.comparingInt(ShardResult::shard))
+            .toList();
     List<MaintenanceState> states = results.stream().map(ShardResult::state).toList();
     var manifest =
         new Manifest(
@@ -152,7 +166,7 @@ final class FullBackupWriter {
               .executeMaintenance(shard, MaintenanceRequest.newBuilder().setDescribe(true))
               .getMaintenanceState();
       progress.finishShard();
-      return new ShardResult(writer.finishFile(), state);
+      return new ShardResult(shard, writer.finishFile(), state);
     }
   }
 }

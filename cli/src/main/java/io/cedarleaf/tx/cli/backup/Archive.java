@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -176,10 +177,16 @@ record Archive(Target target, String clusterId, String feedName) {
 
   /** Returns this archive, with writes that also fail while the file name is missing. */
   Archive requireFile(String name) {
+    return requireFile(() -> name);
+  }
+
+  /** Each check requires the file that nameSupplier then returns, or none for null. */
+  Archive requireFile(Supplier<@Nullable String> nameSupplier) {
     GuardedTarget.Guard guard =
         () -> {
+          String name = nameSupplier.get();
           // mutation archive-previous-file: replace condition with `false`
-          if (!target.hasFile(name)) {
+          if (name != null && !target.hasFile(name)) {
             throw new IOException(target.formatPath(name) + " is missing");
           }
         };

@@ -1,34 +1,49 @@
 package io.cedarleaf.tx.cli.backup;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes consecutive change files on a thread of its own, one at a time, and each only next to its
- * predecessor. Must be discarded after any failure.
+ * Writes several consecutive change files at once, and publishes each only next to its predecessor.
+ * One thread calls it. Must be discarded after any failure.
  */
 final class ChangeFilePublisher implements AutoCloseable {
+  static final int MAX_PENDING_FILE_COUNT = 3;
+
+  /** Runs between the writing of a file and its publication. */
+  interface ChangeConfirmer {
+    /** Throws unless the cluster still has what was read. The files end at publishedEnd so far. */
+    void confirmChanges(long publishedEnd) throws IOException, InterruptedException;
+  }
+
   private final Archive archive;
   private final ArchiveView view;
-  private final ExecutorService executor = Executors.newSingleThreadExecutor();
-  private Future<?> publication = CompletableFuture.completedFuture(null);
+  private final ChangeConfirmer confirmer;
+  private final ExecutorService executor = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
+  private final Deque<Future<?>> publications = new ArrayDeque<>();
 
-  /** The change file or the gap's mark that ends at submittedEnd. Null in a new archive. */
-  private @Nullable String previousFileName;
+  /** The change file or the gap's mark that ends at publishedEnd. Null in a new archive. */
+  private volatile @Nullable String previousFileName;
 
   private long submittedEnd;
   private volatile long publishedEnd;
   private volatile long durableTimestamp;
 
   ChangeFilePublisher(
-      Archive archive, ArchiveView view, @Nullable String previousFileName, long startTimestamp) {
+      Archive archive,
+      ArchiveView view,
+      ChangeConfirmer confirmer,
+      @Nullable String previousFileName,
+      long startTimestamp) {
     this.archive = archive;
     this.view = view;
+    this.confirmer = confirmer;
     this.previousFileName = previousFileName;
     this.submittedEnd = startTimestamp;
     this.publishedEnd = startTimestamp;
@@ -40,13 +55,13 @@ final class ChangeFilePublisher implements AutoCloseable {
   }
 
   boolean hasPreviousFile() {
-    return previousFileName != null;
+    return previousFileName != null || !publications.isEmpty();
   }
 
-  /** Returns the end of the durable files. Throws if the last publication has failed. */
+  /** Returns the end of the durable files. Throws if a publication has failed. */
   long getPublishedEnd() throws IOException, InterruptedException {
-    if (publication.isDone()) {
-      ClusterConnection.waitForResult(publication);
+    while (!publications.isEmpty() && publications.element().isDone()) {
+      ClusterConnection.waitForResult(publications.remove());
     }
     // mutation archive-published-end: replace `publishedEnd` with `submittedEnd`
     return publishedEnd;
@@ -58,31 +73,40 @@ final class ChangeFilePublisher implements AutoCloseable {
     updateView();
   }
 
-  /** Waits for the previous file, and starts to publish pages as the file that ends at end. */
+  /** Starts to publish pages as the file that ends at end. Blocks while too many are pending. */
   void submitFile(long end, List<byte[]> pages) throws IOException, InterruptedException {
-    // mutation archive-publication-order: delete statement
-    ClusterConnection.waitForResult(publication);
+    if (publications.size() == MAX_PENDING_FILE_COUNT) {
+      ClusterConnection.waitForResult(publications.remove());
+    }
     var file = new ChangeFile(submittedEnd, end);
-    Archive guarded = previousFileName == null ? archive : archive.requireFile(previousFileName);
-    publication = executor.submit(() -> publishFile(guarded, file, pages));
-    previousFileName = file.formatName();
+    Future<?> predecessor = publications.peekLast();
+    publications.add(executor.submit(() -> publishFile(file, pages, predecessor)));
     submittedEnd = end;
   }
 
-  /** Waits for a running publication. */
+  /** Interrupts the pending publications, and waits for their end. */
   @Override
   public void close() {
+    executor.shutdownNow();
     executor.close();
   }
 
-  private ChangeFile publishFile(Archive guarded, ChangeFile file, List<byte[]> pages)
-      throws IOException {
-    try (var writer = new ChangeFile.Writer(guarded, file)) {
+  private ChangeFile publishFile(
+      ChangeFile file, List<byte[]> pages, @Nullable Future<?> predecessor)
+      throws IOException, InterruptedException {
+    try (var writer = new ChangeFile.Writer(archive.requireFile(() -> previousFileName), file)) {
       for (byte[] page : pages) {
         writer.writeFrame(page);
       }
+      // mutation archive-confirmation: delete statement
+      confirmer.confirmChanges(publishedEnd);
+      // mutation archive-publication-order: replace condition with `false`
+      if (predecessor != null) {
+        ClusterConnection.waitForResult(predecessor);
+      }
       writer.publishFile();
     }
+    previousFileName = file.formatName();
     publishedEnd = file.end();
     updateView();
     view.addFile(file);

@@ -33,11 +33,14 @@ final class ContinuousBackup {
   /** How long an archive without any of its change files counts as an absent volume. */
   private static final Duration ABSENT_VOLUME_TIMEOUT = Duration.ofMinutes(10);
 
-  /** A change file ends early once it has this size. One is filled while another is written. */
+  /** A change file ends early once it has this size. One is filled while others are written. */
   private static final long MAX_FILE_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  /** After a file of this size, the next one is read in rounds, so that no burst delays commits. */
+  /**
+   * After a file of this size, the next one is read in rounds, so that it is published once it is
+   * full.
+   */
   private static final long BUSY_FILE_BYTES = MAX_FILE_BYTES / 8;
 
   private static final int BUSY_ROUND_COUNT = 10;
@@ -69,7 +72,7 @@ final class ContinuousBackup {
   private Archive archive;
 
   /** No file may have a change above this, and a cluster that lacks it has another history. */
-  private long durableTimestamp = 1;
+  private volatile long durableTimestamp = 1;
 
   /** The feed has refused to return the changes above this timestamp. 0 if it has not. */
   private long refusedTimestamp;
@@ -177,7 +180,8 @@ final class ContinuousBackup {
     printMessage(
         "Copying the changes after %s from the feed %s"
             .formatted(ArchiveContent.formatTime(Math.max(start, end)), archive.feedName()));
-    return new ChangeFilePublisher(archive, view, previousFileName, Math.max(start, end));
+    return new ChangeFilePublisher(
+        archive, view, this::acknowledgeChanges, previousFileName, Math.max(start, end));
   }
 
   private ArchiveContent reopenArchive() throws IOException {
@@ -264,14 +268,11 @@ final class ContinuousBackup {
     lastFileBytes = collector.getSizeBytes();
     List<byte[]> pages = collector.takePages();
     if (isNeeded || !publisher.hasPreviousFile() || span >= maxSpan) {
-      // The cluster may have returned to old disks during the reads.
-      acknowledgeChanges(publisher.getPublishedEnd());
       publisher.submitFile(end, pages);
       lastFileNanos = System.nanoTime();
     }
     if (lastFileBytes >= MAX_FILE_BYTES) {
       roundTimestamp = durableTimestamp;
-      roundNanos = System.nanoTime();
     }
   }
 
@@ -320,9 +321,11 @@ final class ContinuousBackup {
 
   /**
    * Releases the changes up to timestamp, which must be durable in the archive. Throws unless the
-   * cluster still has everything up to durableTimestamp, and returns the new value of that.
+   * cluster still has everything up to durableTimestamp, and returns the new value of that. So it
+   * also notices that the cluster has returned to old disks during the reads for a file.
    */
-  private long acknowledgeChanges(long timestamp) throws IOException, InterruptedException {
+  private synchronized long acknowledgeChanges(long timestamp)
+      throws IOException, InterruptedException {
     var acknowledgment =
         AcknowledgeFeedRequest.newBuilder()
             .setName(archive.feedName())

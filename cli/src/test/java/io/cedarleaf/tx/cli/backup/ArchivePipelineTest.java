@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.cli.backup.InterceptedTarget.Operation;
 import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The stages that write and read change files beside the requests to a cluster. */
 class ArchivePipelineTest {
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
+  private static final List<byte[]> PAGES =
+      List.of(ChangeFile.encodePage(List.of(FeedTransaction.getDefaultInstance())));
 
   @TempDir Path directory;
   private Archive archive;
@@ -48,9 +51,9 @@ class ArchivePipelineTest {
                 assertThat(Uninterruptibles.awaitUninterruptibly(release, WAIT_TIMEOUT)).isTrue();
               }
             });
-    try (var publisher = new ChangeFilePublisher(blocked, view, null, 100)) {
+    try (var publisher = new ChangeFilePublisher(blocked, view, _ -> {}, null, 100)) {
       try {
-        publisher.submitFile(110, List.of());
+        publisher.submitFile(110, PAGES);
         publisher.setDurableTimestamp(120);
 
         assertThat(publisher.getPublishedEnd()).isEqualTo(100);
@@ -66,22 +69,56 @@ class ArchivePipelineTest {
   @Test
   @DetectsMutation(
       name = "archive-publication-order",
-      rule = "No change file is submitted after a failed publication.")
-  void failedPublicationStopsTheNextFile() throws Exception {
+      rule = "A change file is published only after its predecessor.")
+  void filesAreWrittenAtOnceAndNoneFollowsAFailedOne() throws Exception {
+    String firstName = new ChangeFile(100, 110).formatName();
+    var confirmations = new CountDownLatch(ChangeFilePublisher.MAX_PENDING_FILE_COUNT);
+    var discards = new CountDownLatch(ChangeFilePublisher.MAX_PENDING_FILE_COUNT);
     Archive failing =
         interceptArchive(
             (operation, name) -> {
-              if (operation == Operation.PUBLISH) {
-                throw new IOException("cannot publish " + name);
+              if (operation == Operation.PUBLISH && name.equals(firstName)) {
+                assertThat(Uninterruptibles.awaitUninterruptibly(confirmations, WAIT_TIMEOUT))
+                    .isTrue();
+                throw new IOException("an injected error");
+              }
+              if (operation == Operation.DISCARD && name.endsWith(ChangeFile.SUFFIX)) {
+                discards.countDown();
               }
             });
-    try (var publisher = new ChangeFilePublisher(failing, new ArchiveView(_ -> {}), null, 100)) {
-      publisher.submitFile(110, List.of());
+    try (var publisher =
+        new ChangeFilePublisher(
+            failing, new ArchiveView(_ -> {}), _ -> confirmations.countDown(), null, 100)) {
+      for (int count = 0; count < ChangeFilePublisher.MAX_PENDING_FILE_COUNT; count++) {
+        publisher.submitFile(110 + count, PAGES);
+      }
 
-      assertThatThrownBy(() -> publisher.submitFile(120, List.of()))
-          .hasMessageContaining(new ChangeFile(100, 110).formatName());
+      assertThatThrownBy(() -> publisher.submitFile(200, PAGES)).hasMessage("an injected error");
+      assertThat(discards.await(1, MINUTES)).isTrue();
     }
     assertThat(archive.listContent().getChangeFiles()).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "archive-confirmation",
+      rule = "A change file is published only if the cluster still has its changes.")
+  void fileWithoutAConfirmationIsDiscarded() throws Exception {
+    ChangeFilePublisher.ChangeConfirmer confirmer =
+        _ -> {
+          throw new IOException("an injected error");
+        };
+    try (var publisher =
+        new ChangeFilePublisher(archive, new ArchiveView(_ -> {}), confirmer, null, 100)) {
+      assertThatThrownBy(
+              () -> {
+                for (int count = 0; count <= ChangeFilePublisher.MAX_PENDING_FILE_COUNT; count++) {
+                  publisher.submitFile(110 + count, PAGES);
+                }
+              })
+          .hasMessage("an injected error");
+    }
+    assertThat(archive.target().listFiles()).containsExactly(Archive.FILE_NAME);
   }
 
   @Test

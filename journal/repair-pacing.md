@@ -32,3 +32,5 @@ The first two moved about 300 MiB, counted from their chunks: 10 and 33 MiB/s in
 In simulated time, `MoveRateTest` moved one snapshot at 106% of the rate on four loops.
 
 **Not shown.** A wipe and rebuild at 5,000 saves/s failed no save even before the yielding, though the p99 rose from 43 to 261 ms. So no run shows that yielding prevents failed saves, and the threshold of 2 ms is a guess.
+
+[background-pacing.md](background-pacing.md) later replaced `RepairPacer`, after runs on real machines.

@@ -1,8 +1,8 @@
 # The JVM options of every node, except for its heap size. See journal/save-latency.md.
 # bin/cedartx sources this file, and LocalCluster loads it as Java properties.
 # The JVM writes its shared counters file during pauses, which a slow disk would lengthen.
-# Less inlining cuts the optimizing compiler's work, for which a restarted node waits. See journal/drill.md.
-node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+PerfDisableSharedMem -XX:MaxInlineLevel=7 -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000"
+# Less inlining cuts the optimizing compiler's work, for which a restarted node waits. See journal/inlining-and-allocation.md.
+node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+PerfDisableSharedMem -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000"
 node_linux_options="-XX:+UseTransparentHugePages"
 # Up to half of the heap is young. G1 lets it take G1NewSizePercent (5) of the reserve; the rest must hold
 # the record indexes' growth between two collections, up to a fifth of the heap, or a full collection follows.

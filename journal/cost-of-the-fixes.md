@@ -17,6 +17,6 @@ The fixes for late requests, clocks, old copies, produced sizes and connections 
 
 The first phase of 0.8.0's first run was void, since the host starved the machine.
 
-**Result.** No cost in CPU time or latency shows. A save allocates about 1,200 to 1,600 bytes more, or 15%. That is not traced; less inlining under the new JIT options is a candidate.
+**Result.** No cost in CPU time or latency shows. A save allocates about 1,200 to 1,600 bytes more, or 15%. It was [traced later](inlining-and-allocation.md#the-allocation), mostly to less inlining under the new JIT options.
 
 **Not measured:** feeds and backups at the peak rate, reads of compressed values from the store, and the fixes after `db164d94`, among them [H550](bugs/H550-full-backlog-waits-for-write-delay.md) and [H551](bugs/H551-outage-backlog-enters-at-one-node.md).

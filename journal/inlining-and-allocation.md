@@ -1,0 +1,78 @@
+# The 9% more CPU, the 15% more allocation, and a saturated loop
+
+## Problem
+
+Two regressions were untraced. With a node down, a build after 0.8.0 had used [9% more CPU per save](time-breakdown-headline.md) than 0.7.0 on the shared disk, and a save [allocated 15% more](cost-of-the-fixes.md) than in 0.8.0.
+Also, the one event loop of a four-core machine limits [sixty machines](time-breakdown.md).
+
+## The 9% more CPU
+
+That comparison's base was 0.7.0, not 0.8.0. I repeated it without the disk: `headline --ram-disk --users 200000 --warm-up-seconds 40 --phase-seconds 15 --details`, three alternating runs under one generator on an idle 32-core machine. All verified.
+
+| One node down, µs per save | 0.7.0 (`fbb3d44e`) | `87b29500` |
+|---|---|---|
+| **All threads** | **235; 232; 238** | **235; 229; 234** |
+| Event loops | 142; 138; 142 | 143; 144; 144 |
+| Client port | 38; 37; 42 | 40; 38; 40 |
+| Disk and store threads | 24; 25; 23 | 24; 24; 25 |
+| Log threads | 19; 18; 21 | 16; 12; 14 |
+| Optimizing compiler | 6.9; 5.8; 4.2 | 2.8; 2.8; 3.0 |
+| Commit p50, ms | 7.4; 7.2; 5.0 | 7.0; 9.4; 8.7 |
+| Commit p99, ms | 20; 55; 12 | 15; 20; 18 |
+
+**The 9% do not appear on a RAM disk.** Profiles of 0.7.0, 0.8.0 and `87b29500` at 6,000 saves/s showed no new hot spot either: the checksums of 0.8.0 take about what its single decoding of records saved.
+
+**This figure mostly measures how long the loops wait.** Six loops at 40,000 saves/s can use at most 150 µs per save, and they use 92 to 96% of that in both versions, since a loop with spare time makes shorter turns.
+With all nodes up, the ceiling is 225 µs. `87b29500` took 222, 221 and 221, and 0.7.0 took 137, 208 and 184. Its *lowest* figure is from the run in which it was overloaded and failed 10,493 saves.
+
+So a version that waits longer for its disk shows less CPU per save. That probably explains the 9%, since 0.7.0 waits for a second sync per frame, but the runs on the shared disk were not repeated, and it is not confirmed.
+Only a saturated loop shows what a save costs, so `headline` now has `--concurrency`.
+
+## Saturated loops
+
+`headline --cores 4 --node-option=--loops=1 --node-option=--shards=6 --concurrency 1000 --generator-threads 2 --ram-disk --users 100000 --warm-up-seconds 45 --phase-seconds 15 --no-kill`, at 23,000 to 33,000 saves/s.
+The same build took 91 to 116 µs from run to run. So **two variants ran at the same time,** each on half of the idle machine, and swapped halves between the three runs. Only the figures of one row compare. All runs verified.
+
+| Variant | Loop CPU per save, µs, before > after | Allocated KB per save | Compiler's CPU time until the phase, s | Kept |
+|---|---|---|---|---|
+| The JVM's default inlining | 116 > 111; 97 > 95; 113 > 108 | 11.7 > 11.3; 12.5 > 12.0; 12.8 > 11.6 | 64 > 131 | No: a restarted node [waits for the compiler](drill.md) |
+| **Without `-XX:MaxInlineLevel=7`** | **113 > 111; 94.7 > 92.8; 93.3 > 91.6** | 10.4 > 10.1; 11.1 > 10.0; 11.2 > 10.4 | 59 > 61 | Yes |
+| Also without `-XX:FreqInlineSize=120` | 102 > 107; 117 > 117; 91 > 94 | 11.9 > 12.6; 11.6 > 12.2; 12.0 > 12.3 | 61 > 90 | No |
+| The code changes below | 107 > 104; 108 > 109; 97 > 99 | **12.9 > 10.5; 12.1 > 9.8; 12.4 > 10.4** | 61 > 60 | Yes, for the allocation |
+| Huge pages for `malloc` (`glibc.malloc.hugetlb=1`) | 101 > 99; 103 > 105; 91 > 88 | | | No: within the noise |
+
+The three inlining options had been chosen together. The limit on the depth saved 2% of the compiler's time, and cost 2% of the loop's. The restart drill was not repeated without it.
+
+## The allocation
+
+Allocation profiles of 0.8.0 and `87b29500`, by async-profiler, with one node down at 6,000 and 8,000 saves/s. Sites that depend on the compiler vary between runs.
+
+| Cause | Bytes per save | Change |
+|---|---:|---|
+| The iterator of `ReplicatorSet.getReplicator`, in every quorum query. Less inlining had ended its scalar replacement | 0 to 230 | An indexed loop |
+| The same for `ByteBuffer.wrap` in `ValueEnvelope` | 180 | A `VarHandle` |
+| The same for the slices of `LogEndFile`, once per sync | 130 | One reused array |
+| The same for the list views of `ReadQueue` | 35 | An indexed loop |
+| The same for builders of staged steps and checkpoints | About 150 | Left |
+| The same for the scrubber's slices of log records | 320 at 6,000 saves/s, so about 50 at the peak | Left |
+| The charge for undecoded input iterated over the pipeline after each read, which copies it into a map | 50 to 70 with a batch delay of 2 ms; more with smaller reads | It follows the pipeline's links |
+| Not new: each tick shrank a leader's entry buffer to 64 KiB, and a saturated loop grew it again in each turn | **2,000 at saturation** | A buffer of up to 512 KiB stays for up to seven ticks after a large entry (`EntryWriterTest`) |
+
+**Wrong guess: the copies of [X521](bugs/X521-small-chunks-exceed-their-charge.md).** They were 1,200 bytes per save in one profile, which is just the missing amount. But they begin only once a stream has paused, as one had in that overloaded run, and six other profiles had none.
+They then last as long as the connection. That is left: it is one copy on the port's thread, and ending it needs a count of each connection's paused calls.
+
+## What stands in the way of a faster loop
+
+The loop gained 2%. Removing 2 KB of allocation per save gained no measurable time, so more pooling is unlikely to. A profile of saturated loops is as flat as [the earlier ones](loop-cost.md):
+
+| Largest parts | Share of the loop | Why it stays |
+|---|---:|---|
+| Socket calls and polling | 7% | Already once per peer and turn |
+| CRC-32C of entries, steps, intents and frames, with their copies | About 4% | Each detects an alteration that would be a wrong answer |
+| Waking the log, store and port threads | 3.5% | Already once per turn |
+| SHA-256 of keys and of large values | 3% | The value's hash could move to the port's thread, but a forwarded commit would have to carry it |
+| First touches of the record index and the ID tables | 4% | Cache misses; tags and prefetching [did not help](loop-cost.md#why-the-gains-are-small) |
+| Parsing the commands of staged saves | 2% | It needs a new entry format |
+| Growing a frame beyond its first 32 KiB | 1% | Below what three runs can show |
+
+A four-core machine therefore needs a second loop, or a core that its loop does not share, before it needs cheaper code.

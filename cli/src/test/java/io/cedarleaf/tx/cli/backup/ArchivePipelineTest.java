@@ -162,6 +162,14 @@ class ArchivePipelineTest {
         .containsExactly(new ChangeFile(110, 120).formatName(), Archive.FULL_DIRECTORY + "1/file");
   }
 
+  @Test
+  void fullBackupCopiesDistantShardsAtOnce() {
+    List<Integer> shards = FullBackupWriter.orderShards(60, 8);
+
+    assertThat(shards).startsWith(0, 8, 16, 24, 32, 40, 48, 56, 1, 9);
+    assertThat(shards).hasSize(60).doesNotHaveDuplicates();
+  }
+
   private Archive interceptArchive(InterceptedTarget.Interceptor interceptor) throws IOException {
     return Archive.openArchive(new InterceptedTarget(archive.target(), interceptor));
   }

@@ -12,6 +12,7 @@ import com.google.common.collect.Range;
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.RateLimiter;
 import io.cedarleaf.tx.api.CommitTimes;
+import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
@@ -55,9 +56,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -262,6 +265,41 @@ class ContinuousBackupTest {
       Conditions.waitUntil(WAIT_TIMEOUT, () -> listContent().getSnapshots().size() == 1);
     }
     assertThat(listContent().getSnapshots()).containsExactly(snapshot);
+  }
+
+  /** No read is sent before one of each part is in flight. */
+  @Test
+  void readsAllShardsOfAPrimeCountAtOnceAndThenOnlyIntervals() throws Exception {
+    int shardCount = 11;
+    LocalCluster cluster = startCluster("source", 1, shardCount);
+    Set<Integer> parts = ConcurrentHashMap.newKeySet();
+    var allPartsInFlight = new CompletableFuture<Void>();
+    var intervalReadCount = new AtomicInteger();
+    RequestInterceptor barrier =
+        (request, next) -> {
+          if (!request.hasReadFeed()) {
+            return next.apply(request);
+          }
+          parts.add(FeedPosition.decodePosition(request.getReadFeed().getPosition()).part());
+          if (parts.size() == shardCount) {
+            allPartsInFlight.complete(null);
+          }
+          if (request.getReadFeed().getMaxTimestamp() != 0) {
+            intervalReadCount.incrementAndGet();
+          }
+          return allPartsInFlight.thenCompose(_ -> next.apply(request));
+        };
+    Archive archive;
+    try (var connection = new ClusterConnection(cluster.createClientOptions(), WAIT_TIMEOUT, 1)) {
+      archive = Archive.openForWriting(getTarget(), connection.map.getClusterId());
+    }
+
+    try (var _ = startBackup(cluster, barrier, archive, Duration.ofDays(1), Duration.ofDays(1))) {
+      Conditions.waitUntil(WAIT_TIMEOUT, () -> intervalReadCount.get() >= 10 * shardCount);
+      waitUntilRestorable(addOne(cluster));
+    }
+
+    assertThat(exportCounter()).contains("\"value\":\"1\"");
   }
 
   /** Runs a continuous backup in this process. */

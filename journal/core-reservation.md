@@ -64,3 +64,17 @@ By the second table it may cost up to 1 ms at the median, and 5 ms at p99, when 
 [Three runs on a RAM disk](peak-measurements.md) could not separate its effect on commit latency from the noise; the log sync's p99 rose by about 2 ms. So it was reverted. It was not measured with 4 cores, where cores are short.
 
 A [later trace](slow-commits.md#with-a-node-down-the-loops-decide) showed writes that waited for seconds. Only the writes and point loads now have the normal class, on their own threads, and no background thread runs on a loop's core.
+
+## Beside a tunnel
+
+On machines whose network is a tunnel, the condition above never held, and the gain needed `--dedicated-cores`. That gain [repeated on sixty machines](frame-waits.md#each-change-on-real-machines): 14% of the p50 at 160,000 saves/s, and about a tenth of the highest rate.
+
+| Way to tell a tunnel from a second node | Assessment |
+|---|---|
+| The other processes' CPU time | The tunnel uses 1.3 cores beside the node's 0.9, so it looks like a larger node |
+| Pin, and keep that if the loop waits less for its core | A pinned loop still waited for up to 30% of the time, and an unpinned one for up to 31%. Two loops of medium load on one core would pass |
+| A lock for each core | Containers share neither files nor sockets |
+| **The cluster map: no other member has this machine ID or host** | Chosen. Placement relies on the same ID |
+
+The map does not show a node of another cluster, or containers with different host names. So the rule needs six members, which leaves out the usual trial on one machine, and the three-node benchmarks are unchanged.
+A loop that waits for over 40% of the time releases its core for a minute, so two saturated loops never share one for long. Two loops of medium load from different clusters can; `taskset` separates them. That case was not run.

@@ -191,7 +191,7 @@ The floor's p50 was 12 to 15 ms on sixty machines, and 9 to 12 on nine. The kill
 
 Reserved cores are the only change that gained in every comparison: the mean p50 fell by 15% and 13% against the default, and by 17%, 21%, 19% and 15% against the candidate. The p99 did not fall on nine machines.
 They are now the option `--dedicated-cores`. It is off by default for [the earlier reason](growth.md#run-1-nine-machines-40000-savess): a node cannot tell a tunnel from a second node on its cores.
-The windows above applied the same placement from outside the process. A node could instead try it, and keep it if its loops' run queue time falls; that was not built.
+The windows above applied the same placement from outside the process. A node could instead try it, and keep it if its loops' run queue time falls; that was not built. Since 0.9.0, [the cluster map decides](core-reservation.md#beside-a-tunnel).
 
 ## The release
 
@@ -269,3 +269,7 @@ The first 90% of the machines computed for 16% of their cores' time, sent for 27
    Client packets do not count toward the delay. One saturated node at 270,000 saves/s sent so few frames that it asked for only 1 ms, and answered 678 commits a second for 15 s while it refused 4,540 requests a second.
 4. **The hosts.** The floor's p99 alone is 45 ms on an idle cluster. No change of ours reaches a p99 of 25 ms on these machines.
 5. **Timestamps** add 3 ms to a typical commit, and are over half of a read. A read of one shard that needs no oracle would halve that; it changes the protocol, and was not designed.
+
+## Release 0.9.0
+
+[frame-waits.md](frame-waits.md) has the breakdown that preceded its changes to frames, and what each of them gained.

@@ -78,7 +78,7 @@ public final class CoreReservation implements Closeable {
     try {
       BitSet cores = ThreadPinner.getNodeCores();
       boolean wasActive = active;
-      active = sampleCores(cores) && io.cedarleaf.tx.api.X.pin>=0; xSched();
+      active = sampleCores(cores);
       if (active || wasActive) {
         pinner = pinner == null ? new ThreadPinner(loopCount) : pinner;
         pinner.placeThreads(cores, active);
@@ -88,8 +88,6 @@ public final class CoreReservation implements Closeable {
     }
   }
 
-  private int xk;
-  private void xSched() throws IOException { int k=io.cedarleaf.tx.api.X.nice*1000003+io.cedarleaf.tx.api.X.slice*1009+io.cedarleaf.tx.api.X.ioSlice; if (k==xk) return; xk=k; try (var ts=Files.newDirectoryStream(Path.of("/proc/self/task"))) { for (Path p: ts) { String n; try { n=Files.readString(p.resolve("comm")); } catch (IOException e) { continue; } int id=Integer.parseInt(p.getFileName().toString()); if (n.startsWith("loop-")) LinuxScheduler.setAttr(id,io.cedarleaf.tx.api.X.nice,io.cedarleaf.tx.api.X.slice); else if (n.startsWith("log-")||n.startsWith("client-port")) LinuxScheduler.setAttr(id,0,io.cedarleaf.tx.api.X.ioSlice); } } }
   private boolean sampleCores(BitSet cores) throws IOException {
     CoreTimes earlierTimes = lastTimes;
     lastTimes =

@@ -35,8 +35,6 @@ final class LinuxScheduler {
           "sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
 
   private LinuxScheduler() {}
-  private static final MethodHandle SYS=linkFunction("syscall", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG));
-  static void setAttr(int id,int nice,int slice) { try (var a=Arena.ofConfined()) { var m=a.allocate(48,8); m.set(JAVA_INT,0,48); m.set(JAVA_INT,16,nice); m.set(JAVA_LONG,24,slice*1000L); if (!callFunction(SYS,314L,(long)id,m,0L)) System.err.println("XFAIL"); } }
 
   /** Returns no core if the call fails. */
   static BitSet getAffinity(int threadId) {

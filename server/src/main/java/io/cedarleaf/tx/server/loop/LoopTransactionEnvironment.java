@@ -119,7 +119,7 @@ final class LoopTransactionEnvironment implements Environment {
 
   @Override
   public int getBatchDelayMicros() {
-    return frameBatcher.getIntervalMicros()*io.cedarleaf.tx.api.X.client/100;
+    return frameBatcher.getIntervalMicros();
   }
 
   @Override

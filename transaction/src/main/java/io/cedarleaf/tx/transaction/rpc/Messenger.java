@@ -187,7 +187,6 @@ public final class Messenger {
     return switch (type) {
       case GET_TIMESTAMP, TIMESTAMP, RELAY_TIMESTAMP, RELAYED_TIMESTAMP -> Urgency.IMMEDIATE;
       case VALIDATED -> Urgency.BATCHED_REPLY;
-      case READ_RESULT, COMMITTED, SETTLED -> Urgency.REPLY;
       default -> Urgency.NORMAL;
     };
   }

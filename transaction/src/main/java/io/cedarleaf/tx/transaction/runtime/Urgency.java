@@ -10,7 +10,7 @@ public enum Urgency {
    */
   BATCHED_REPLY,
   /** Once the link's interval has passed. */
-  NORMAL, REPLY,
+  NORMAL,
   /** After a timeout, so that it usually shares a frame. */
   LAZY
 }

@@ -76,7 +76,7 @@ public final class FrameBatcher implements LoopComponent {
 
   private long forwardedRecordCount;
   private long pacedRecordCount;
-  private long pacedWaitMicros, xvc, xvw, xs, xp;
+  private long pacedWaitMicros;
 
   public FrameBatcher(LoopContext context, LoopEnvironment environment, FrameBudget budget) {
     this.context = context;
@@ -224,16 +224,14 @@ public final class FrameBatcher implements LoopComponent {
     long dueNanos =
         switch (urgency) {
           case IMMEDIATE -> link.sentNanos;
-          case BATCHED_REPLY -> link.sentNanos + intervalNanos * io.cedarleaf.tx.api.X.reply / 100;
- case REPLY -> link.sentNanos + intervalNanos * io.cedarleaf.tx.api.X.readReply / 100;
+          case BATCHED_REPLY -> link.sentNanos + intervalNanos / REPLIES_PER_INTERVAL;
           case NORMAL -> link.sentNanos + intervalNanos;
           case LAZY -> context.getTaskStartNanos() + Environment.MAX_LAZY_DELAY_NANOS;
         };
     if (link.frame.isEmpty() || dueNanos - link.dueNanos < 0) {
       link.dueNanos = dueNanos;
     }
-    if (urgency == Urgency.BATCHED_REPLY) { link.vc++; link.vs += context.getTaskStartNanos() - link.sentNanos; }
-    if (urgency == Urgency.NORMAL) {
+    if (urgency == Urgency.NORMAL || urgency == Urgency.BATCHED_REPLY) {
       link.pacedRecordCount++;
       link.pacedOffsetSumNanos += context.getTaskStartNanos() - link.sentNanos;
     }
@@ -321,7 +319,6 @@ public final class FrameBatcher implements LoopComponent {
   @Override
   public void addEventCounts(Map<String, Long> counts) {
     counts.merge("record_forwarded", forwardedRecordCount, Long::sum);
-    counts.put("x_validated",xvc); counts.put("x_validated_wait",xvw); counts.put("x_send_micros",xs/1000); counts.put("x_pinned_frames",xp);
     counts.merge("record_paced", pacedRecordCount, Long::sum);
     counts.merge("record_paced_micros", pacedWaitMicros, Long::sum);
   }
@@ -373,14 +370,11 @@ public final class FrameBatcher implements LoopComponent {
     budget.countFrame();
     ByteBuf frame = link.frame.finishFrame(context.getNodeId(), getIntervalMicros());
     context.getRelease().encodeFrame(frame, context.getActiveVersion());
-    long x0=System.nanoTime();
     environment.sendToNode(link.nodeId, frame);
-    xs+=System.nanoTime()-x0; if (context.getTaskStartNanos()-link.pinnedNanos<PIN_NANOS) xp++;
     long intervalNanos = context.getTaskStartNanos() - link.sentNanos;
     pacedRecordCount += link.pacedRecordCount;
     pacedWaitMicros +=
         NANOSECONDS.toMicros(link.pacedRecordCount * intervalNanos - link.pacedOffsetSumNanos);
-    xvc+=link.vc; xvw+=(link.vc*intervalNanos-link.vs)/1000; link.vc=0; link.vs=0;
     link.pacedRecordCount = 0;
     link.pacedOffsetSumNanos = 0;
     link.sentNanos = context.getTaskStartNanos();

@@ -68,7 +68,7 @@ public final class FrameBudget implements LoopComponent {
   private static final long DETOUR_SAMPLE_LIFETIME_NANOS = MILLISECONDS.toNanos(500);
 
   private final LoopContext context;
-  private long delayNanos, xt, xd, xr, xl;
+  private long delayNanos;
   private long detourIntervalNanos;
   private long detourSampleNanos;
   private long meanDelayNanos;
@@ -118,7 +118,6 @@ public final class FrameBudget implements LoopComponent {
 
   @Override
   public void addEventCounts(Map<String, Long> counts) {
-    counts.put("x_ticks",xt); counts.put("x_delay",xd); counts.put("x_rtt",xr); counts.put("x_limit",xl);
     counts.merge("tick_aggregated", aggregatedTickCount, Long::sum);
   }
 
@@ -164,7 +163,7 @@ public final class FrameBudget implements LoopComponent {
     long allowedCount = getMaxFrameRate() * windowNanos / SECONDS.toNanos(1);
     long nextDelayNanos;
     if (frameCount > allowedCount) {
-      nextDelayNanos = Math.clamp(delayNanos * 9 / 8, MIN_DELAY_NANOS, io.cedarleaf.tx.api.X.max*1000L);
+      nextDelayNanos = Math.clamp(delayNanos * 9 / 8, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     } else {
       nextDelayNanos = delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos * 15 / 16;
     }
@@ -176,11 +175,10 @@ public final class FrameBudget implements LoopComponent {
     messageCount = 0;
     meanDelayNanos += (delayNanos - meanDelayNanos) / SMOOTHING_TICKS;
     aggregating =
-        delayNanos > 0 && io.cedarleaf.tx.api.X.twoHop==1
+        delayNanos > 0
             && hasTooManyLinks()
             && estimateAggregationRatio()
                 < (aggregating ? AGGREGATION_END_RATIO : AGGREGATION_START_RATIO);
-    xt++; xd+=getDelayNanos()/1000; xr+=roundTripNanos/1000; xl+=(long)(limitRoundTrips*100);
     if (aggregating) {
       aggregatedTickCount++;
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   final int nodeId;
   final FrameWriter frame;
-  long dueNanos, vc, vs;
+  long dueNanos;
   long sentNanos;
 
   /** The frame has a record other than a link message. */

@@ -29,7 +29,7 @@ public final class ReplicationPacer {
     long nowNanos = context.getTaskStartNanos();
     long intervalNanos =
         Math.max(
-            budget.getDelayNanos() / (io.cedarleaf.tx.api.X.round>0 ? io.cedarleaf.tx.api.X.round : ROUNDS_PER_LINK_INTERVAL), budget.getDetourIntervalNanos());
+            budget.getDelayNanos() / ROUNDS_PER_LINK_INTERVAL, budget.getDetourIntervalNanos());
     long waitNanos = nextRoundNanos - nowNanos;
     if (waitNanos <= 0) {
       // Turns are discrete, so a late round shortens the wait for the next.

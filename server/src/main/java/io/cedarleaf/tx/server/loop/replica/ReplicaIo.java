@@ -68,7 +68,7 @@ final class ReplicaIo implements RaftEffects {
 
   @Override
   public MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length) {
-    boolean canWait = io.cedarleaf.tx.api.X.both==0 && bodyType == BodyType.APPEND_REQUEST && isOutsideQuorum(targetId);
+    boolean canWait = bodyType == BodyType.APPEND_REQUEST && isOutsideQuorum(targetId);
     Urgency urgency = canWait ? Urgency.NORMAL : Urgency.IMMEDIATE;
     return host.getFrameBatcher().reserveRecord(targetId, RecordKind.RAFT, group, length, urgency);
   }

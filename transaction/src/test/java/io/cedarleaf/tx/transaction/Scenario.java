@@ -33,6 +33,7 @@ import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Format1;
+import io.cedarleaf.tx.transaction.proto.MetadataState;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.StepDigester;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -41,6 +42,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A cluster, one key on each shard, and a client's requests. */
 abstract class Scenario {
@@ -112,6 +114,25 @@ abstract class Scenario {
 
   static Step createReference(Step step) {
     return staged(new StepDigester().computeDigest(step));
+  }
+
+  /** Elects an oracle whose disks and wall clocks are an hour older than timestamp. */
+  void rollBackOracleBefore(long timestamp) {
+    Duration age = Duration.ofHours(1);
+    cluster.stepWallClock(age.negated());
+    // No checkpoint was written, so this empties each replica.
+    oracle.replicas.forEach(replica -> replica.stateMachine.restore(() -> {}));
+    cluster.runUntilIdle();
+    // Only an entry moves a follower's clock back.
+    long ceiling = timestamp - timestamp % Timestamps.ORACLE_SPACING - Timestamps.toInterval(age);
+    var entry =
+        new UnsafeBuffer(
+            MetadataState.newBuilder().setTimestampCeiling(ceiling).build().toByteArray());
+    oracle.replicas.forEach(
+        replica ->
+            replica.stateMachine.applyEntry(
+                /* index= */ 1, entry, 0, entry.capacity(), /* logPosition= */ 0));
+    oracle.replaceLeader();
   }
 
   /** Submits request, and runs the cluster as far as it gets without a timer. */

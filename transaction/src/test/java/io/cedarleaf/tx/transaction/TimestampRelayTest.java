@@ -10,7 +10,6 @@ import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -101,11 +100,7 @@ class TimestampRelayTest extends Scenario {
   void relayTellsOracleOfRequestersTimestamp() {
     long snapshot = startSnapshotRead(requester).awaitRead().getSnapshot();
     network.hold(isTo(firstRelay));
-    cluster.stepWallClock(Duration.ofHours(-1));
-    // No checkpoint was written, so this empties each replica as an old disk would.
-    oracle.replicas.forEach(replica -> replica.stateMachine.restore(() -> {}));
-    cluster.runUntilIdle();
-    oracle.replaceLeader();
+    rollBackOracleBefore(snapshot);
     network.hold(isCall(GET_TIMESTAMP, ORACLE).and(isFrom(requester)));
 
     assertThat(startSnapshotRead(requester).awaitRead().getSnapshot()).isGreaterThan(snapshot);

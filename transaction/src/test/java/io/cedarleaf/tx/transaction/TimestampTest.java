@@ -46,11 +46,7 @@ class TimestampTest extends Scenario {
   @Test
   void oracleThatLostItsCeilingPassesStoredVersions() {
     long version = commit(HOME, put(HOME_KEY, OLD, ABSENT));
-    cluster.stepWallClock(Duration.ofHours(-1));
-    // No checkpoint was written, so this empties each replica as an old disk would.
-    oracle.replicas.forEach(replica -> replica.stateMachine.restore(() -> {}));
-    cluster.runUntilIdle();
-    oracle.replaceLeader();
+    rollBackOracleBefore(version);
     home.replaceLeader();
 
     assertThat(read(HOME_KEY).getVersion()).isEqualTo(ofTimestamp(version));

@@ -177,6 +177,10 @@ public final class BlobStore implements KeyValueStore {
     relocationListener = listener;
   }
 
+  public boolean isDrainBehind() {
+    return rows.isDrainBehind();
+  }
+
   public boolean isWriteBufferAlmostFull() {
     return rows.isAlmostFull();
   }

@@ -468,6 +468,11 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
+  public boolean isDrainBehind() {
+    return store.getBlobs().isDrainBehind();
+  }
+
+  @Override
   public void submitLargeBatch() {
     store.submitLargeBatch();
   }

@@ -177,10 +177,6 @@ public final class BlobStore implements KeyValueStore {
     relocationListener = listener;
   }
 
-  public boolean isDrainBehind() {
-    return rows.isDrainBehind();
-  }
-
   public boolean isWriteBufferAlmostFull() {
     return rows.isAlmostFull();
   }

@@ -6,15 +6,10 @@ import org.jspecify.annotations.Nullable;
 /** Suspends the pacing of an {@link IoBudget} while one kind of work is behind. Thread-safe. */
 public final class BacklogSuspension {
   private final IoBudget budget;
-  private volatile IoBudget.@Nullable Suspension suspension;
+  private IoBudget.@Nullable Suspension suspension;
 
   public BacklogSuspension(IoBudget budget) {
     this.budget = budget;
-  }
-
-  /** Takes no lock. */
-  boolean isBehind() {
-    return suspension != null;
   }
 
   public synchronized void setBehind(boolean isBehind) {

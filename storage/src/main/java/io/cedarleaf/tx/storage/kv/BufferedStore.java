@@ -87,11 +87,6 @@ public final class BufferedStore implements KeyValueStore {
     return activeBytes >= getWriteBufferBytes() / 8 * 7;
   }
 
-  /** Returns whether the active buffer fills faster than the other one drains. Takes no lock. */
-  public boolean isDrainBehind() {
-    return drainSuspension.isBehind();
-  }
-
   @Override
   public void repairFiles() {
     changeBase(base::repairFiles);

@@ -468,11 +468,6 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public boolean isDrainBehind() {
-    return store.getBlobs().isDrainBehind();
-  }
-
-  @Override
   public void submitLargeBatch() {
     store.submitLargeBatch();
   }

@@ -232,9 +232,6 @@ public interface ShardStore extends SplitStore {
    */
   void submitLargeBatch();
 
-  /** Returns whether the loop's writes arrive faster than the background threads store them. */
-  boolean isDrainBehind();
-
   /** Makes each of values compute its content hash off the loop, and passes them to callback. */
   void computeContentHashes(List<ValueSlice> values, Consumer<List<ValueSlice>> callback);
 

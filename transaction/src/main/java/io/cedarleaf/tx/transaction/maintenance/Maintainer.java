@@ -302,15 +302,6 @@ public final class Maintainer {
           "shard %d has unsettled intents at or below the snapshot".formatted(leadership.shard));
       return;
     }
-    // The page would take CPU time from the drain, for which commits are about to wait.
-    // mutation backup-yields-to-drain: replace condition with `false`
-    if (leadership.store.isDrainBehind()) {
-      leadership.sendRefusal(
-          responder,
-          RefusalCode.UNAVAILABLE,
-          "the store of shard %d is behind with its writes".formatted(leadership.shard));
-      return;
-    }
     Consumer<BackupPage> sendPage =
         leadership.guardCallback(
             loaded -> {

@@ -95,6 +95,14 @@ Reads gain. The commits' difference is within the noise, because validations hid
 **The cost:** with a round trip of 0.2 ms, a relay's hop is cheaper than the longer interval, so sixty busy nodes lose 0.4 to 0.8 ms at the median. And the oracle's leader and two followers get up to twice the requests.
 The routes of up to 12 nodes are unchanged. On 1,000 simulated nodes at 10,000 saves/s, the oracle got 2,383 requests a second.
 
+## Checks
+
+Seeds 451 to 3,450 passed at cec3617d. They have at most eight nodes, so they reach rules 3 to 5 through their relays, and not rules 1 and 2; `TimestampPacingTest` and `ScaleSimulationTest` do.
+The tests of rules 3 to 5 fail without their rule.
+
+The mutant `transaction-timestamp-relay-used-timestamp` survived, also before this change. Its test emptied the oracle's state but left its clock running, so the next timestamp was high enough anyway.
+The test, and a second one like it, now move that clock back too.
+
 ## Designs that were not built
 
 | Design | Why not |

@@ -151,7 +151,7 @@ class BlockedMoveTest extends ScriptedTest {
     LoadPlacementTest.shareCore(cluster, sender);
     var load = new MeteredLoad(cluster, /* readsPerSave= */ 2, /* seed= */ 1);
 
-    load.runPhase(/* saveRate= */ 100, 4_000);
+    load.runPhase(/* saveRate= */ 100, 7_000);
 
     assertThat(cluster.getEventCounts().getOrDefault("slowness_detected", 0L)).isZero();
     assertThat(cluster.waitForLeader(0)).isNotEqualTo(sender.getId());

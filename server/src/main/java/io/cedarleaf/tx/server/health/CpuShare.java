@@ -9,12 +9,15 @@ public final class CpuShare {
   public static final double SATURATED_LAG_SHARE = 0.5;
 
   /** The node's other threads leave a saturated loop about this much, on any machine. */
-  private static final double FULL_UTILIZATION = 0.75;
+  private static final double FULL_UTILIZATION = 0.65;
 
   /** The weight of a lower sample, so that the estimate falls within about 2 s. */
   private static final double FALL_FACTOR = 0.125;
 
-  /** The same while requests accumulate. */
+  /**
+   * The same for steal time while requests accumulate. Unlike a wait for a core, no flush causes
+   * it.
+   */
   private static final double SATURATED_FALL_FACTOR = 0.5;
 
   /**
@@ -36,7 +39,9 @@ public final class CpuShare {
   public void addSample(double utilization, double lagShare, double stealShare, boolean isLeading) {
     boolean isSaturated = isLeading && lagShare > SATURATED_LAG_SHARE;
     double sample = Math.min(1 - stealShare, isSaturated ? utilization / FULL_UTILIZATION : 1);
-    double fallFactor = isSaturated ? SATURATED_FALL_FACTOR : FALL_FACTOR;
-    share += (sample < share ? fallFactor : RISE_FACTOR) * (sample - share);
+    share += (sample < share ? FALL_FACTOR : RISE_FACTOR) * (sample - share);
+    if (isSaturated) {
+      share -= SATURATED_FALL_FACTOR * Math.max(0, share - (1 - stealShare));
+    }
   }
 }

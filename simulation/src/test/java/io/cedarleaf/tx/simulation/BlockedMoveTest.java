@@ -144,8 +144,8 @@ class BlockedMoveTest extends ScriptedTest {
       rule = "A snapshot keeps no leader on an overloaded loop.")
   void movesLeadershipOffAnOverloadedSenderOfASnapshot() {
     SimulatedNode target = startRebuildOfLargeShard();
-    MessageRule entries = dropEntries(target);
     cluster.runFor(SECOND);
+    MessageRule entries = dropEntries(target);
     SimulatedNode sender = cluster.getNode(cluster.waitForLeader(0));
     sender.setCpuCostFactor(120);
     LoadPlacementTest.shareCore(cluster, sender);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,9 @@ class LoadPlacementTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "placement-slow-start-limit",
+      rule = "A transfer that can wait does not exceed the limit of its target's slow start.")
   void givesARestartedNodeItsLeadersInSmallStepsAndNotTheOracle() {
     setCostFactors(1.5 * COST_FACTOR);
     SimulatedNode node = cluster.getNode(cluster.waitForLeader(SHARD_COUNT));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.simulation.MeteredLoad.Phase;
-import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,9 +48,6 @@ class RollingRestartTest extends ScriptedTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "placement-slow-start-limit",
-      rule = "A drain waits until the slow start of a successor has room for a leader.")
   void failsNoRequestWithADrainBeforeEachStop() {
     for (SimulatedNode node : cluster.getNodes()) {
       node.setDraining(true);

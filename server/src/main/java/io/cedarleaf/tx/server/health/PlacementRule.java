@@ -50,9 +50,12 @@ public record PlacementRule(double load, double cost) {
     return shareRatio * RECOVERED_SHARE_RATIO > 1;
   }
 
-  /** Returns whether the group would leave the target unsaturated. */
-  public boolean fitsTarget(double targetLoad) {
-    return targetLoad + cost < SATURATED_LOAD;
+  /**
+   * Returns whether a drain that waits for a slow start may already move the group. A target that
+   * isCold needs leaders to warm up. Any other would end up with far more than its share.
+   */
+  public boolean permitsEarlyDrain(double targetLoad, boolean isCold) {
+    return targetLoad + cost < (isCold ? SATURATED_LOAD - 2 * MARGIN : LIGHT_LOAD);
   }
 
   /** Returns whether a target beside which this loop is starved would delay the group less. */

@@ -332,6 +332,10 @@ public final class LeaderBalancer implements LoopComponent {
    * oracle, whose transfer delays every commit, leave only a starved loop.
    */
   private boolean relievesLoop(ReplicaDriver replica, int nodeId, boolean isCheap) {
+    // A new process is saturated by its first leader, and warms up only by keeping it.
+    if (selector.isColderThan(replica, nodeId) && listLeaders().size() == 1) {
+      return false;
+    }
     PlacementRule rule = estimator.createRule(replica);
     double targetLoad = selector.getTargetLoad(replica, nodeId);
     return (rule.isOverloaded() || isStable(replica, nodeId))
@@ -345,7 +349,10 @@ public final class LeaderBalancer implements LoopComponent {
   private boolean permitsReturn(ReplicaDriver replica, int nodeId) {
     return nodeId == Sharding.getTargetNodes(context.getMap(), replica.getGroup()).getFirst()
         && isStable(replica, nodeId)
-        && estimator.createRule(replica).permitsReturn(selector.getTargetLoad(replica, nodeId));
+        && (beginsSlowStart(replica, nodeId)
+            || estimator
+                .createRule(replica)
+                .permitsReturn(selector.getTargetLoad(replica, nodeId)));
   }
 
   /** Returns whether nodeId would serve the group of replica better than this slow loop does. */
@@ -429,21 +436,33 @@ public final class LeaderBalancer implements LoopComponent {
     return context.getTaskStartNanos() - drainStartNanos >= DRAIN_TIMEOUT_NANOS;
   }
 
-  /** Starts at most one transfer. It saturates no target while waiting would make more room. */
+  /** Starts at most one transfer. While a voter is in slow start, it only warms that one up. */
   private void drainLeader() {
     boolean isShardWaiting = false;
     for (ReplicaDriver replica : listEvacuationOrder()) {
       boolean hasColdVoter =
           replica.getVoterIds().stream()
               .anyMatch(nodeId -> selector.isInSlowStart(replica, nodeId));
-      PlacementRule rule = estimator.createRule(replica);
-      IntPredicate filter =
-          nodeId -> !hasColdVoter || rule.fitsTarget(selector.getTargetLoad(replica, nodeId));
+      IntPredicate filter = nodeId -> !hasColdVoter || permitsEarlyDrain(replica, nodeId);
       if ((isShardWaiting && isOracle(replica)) || evacuateLeader(replica, PLANNED, filter)) {
         return;
       }
       isShardWaiting |= hasColdVoter;
     }
+  }
+
+  private boolean permitsEarlyDrain(ReplicaDriver replica, int nodeId) {
+    boolean isCold = selector.isInSlowStart(replica, nodeId);
+    return beginsSlowStart(replica, nodeId)
+        || (!(isCold && estimator.isHot(replica))
+            && estimator
+                .createRule(replica)
+                .permitsEarlyDrain(selector.getTargetLoad(replica, nodeId), isCold));
+  }
+
+  private boolean beginsSlowStart(ReplicaDriver replica, int nodeId) {
+    return selector.isFirstGroup(replica, nodeId)
+        && !PlacementRule.isSaturated(estimator.getPeerLoad(replica, nodeId));
   }
 
   private boolean evacuateLeader(

@@ -37,6 +37,11 @@ final class SlowStart {
     return (int) (100 - 100 * progressNanos / DURATION_NANOS);
   }
 
+  /** Returns whether a peer with remainingPercent is over half of a slow start ahead. */
+  boolean isFarBehind(int remainingPercent) {
+    return getRemainingPercent() - remainingPercent > 50;
+  }
+
   /** Returns the factor by which a cost grows on a peer with remainingPercent. */
   double getCostFactor(int remainingPercent) {
     return Math.max(

@@ -99,6 +99,18 @@ final class SuccessorSelector {
         && estimator.sumCosts() > LIGHT_TOTAL_COST;
   }
 
+  /** Returns whether the group of replica can begin the slow start of nodeId, which leads none. */
+  boolean isFirstGroup(ReplicaDriver replica, int nodeId) {
+    return isInSlowStart(replica, nodeId)
+        && estimator.sumLeaderCosts(nodeId) == 0
+        && !(estimator.isHot(replica) && estimator.hasOtherShards(replica));
+  }
+
+  /** Returns whether this loop's slow start is far behind that of nodeId. */
+  boolean isColderThan(ReplicaDriver replica, int nodeId) {
+    return slowStart.isFarBehind(getReport(replica, nodeId).getSlowStartPercent());
+  }
+
   List<Integer> listAcceptingIds(ReplicaDriver replica) {
     return replica.getVoterIds().stream()
         .filter(nodeId -> getAcceptingNanos(replica, nodeId) >= 0)
@@ -111,14 +123,11 @@ final class SuccessorSelector {
 
   /** Returns by how much the group of replica would take nodeId beyond its slow start's limit. */
   private double getExcessCost(ReplicaDriver replica, int nodeId) {
-    if (!isInSlowStart(replica, nodeId)) {
+    if (!isInSlowStart(replica, nodeId) || isFirstGroup(replica, nodeId)) {
       return 0;
     }
-    double leaderCost = estimator.sumLeaderCosts(nodeId);
-    // A slow start advances only with a first group.
-    return leaderCost == 0 && !(estimator.isHot(replica) && estimator.hasOtherShards(replica))
-        ? 0
-        : Math.max(0, leaderCost + estimator.getCost(replica) - getCostLimit(replica, nodeId));
+    double totalCost = estimator.sumLeaderCosts(nodeId) + estimator.getCost(replica);
+    return Math.max(0, totalCost - getCostLimit(replica, nodeId));
   }
 
   private double getCostLimit(ReplicaDriver replica, int nodeId) {

@@ -634,6 +634,27 @@ class FeedTest extends Scenario {
         .allSatisfy(page -> assertThat(awaitPage(page).getTransactionsList()).hasSize(20));
   }
 
+  @Test
+  @DetectsMutation(
+      name = "feed-joined-resend",
+      rule = "A resent call for changes joins the load of its earlier send.")
+  void slowLoadIsNotRepeatedForAResend() {
+    options.setPartCount(TestCluster.SHARD_COUNT);
+    createFeed();
+    commit(PARTICIPANT, put(KEY, OLD, ANY));
+    participant.replaceLeader();
+    participant.getLeader().holdLoads("loadChangeRows");
+    request.setPart(PARTICIPANT);
+
+    PendingResponse read = startPage();
+    cluster.advanceMillis(3_000);
+    participant.getLeader().releaseLoads();
+
+    assertThat(awaitPage(read).getTransactionsList()).hasSize(1);
+    assertThat(cluster.getEventCount(Event.CALL_RESENT)).isPositive();
+    assertThat(cluster.getEventCount(Event.FEED_STORE_READ)).isOne();
+  }
+
   private Feed createFeed() {
     return awaitFeeds(submit(Request.newBuilder().setCreateFeed(options))).getFirst();
   }

@@ -23,6 +23,7 @@ import io.cedarleaf.tx.transaction.proto.FeedRange;
 import io.cedarleaf.tx.transaction.proto.FeedRecord;
 import io.cedarleaf.tx.transaction.proto.FeedReply;
 import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.rpc.CallReservations;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
@@ -231,6 +232,13 @@ public final class FeedHandler {
     }
 
     private void enqueueLoad() {
+      CallReservations runningCalls = leadership.rpcClient.messenger.callReservations;
+      // The reply to an earlier send of this call answers this one too. Its size is charged later.
+      // mutation feed-joined-resend: delete `runningCalls.isHeld(responder) ||`
+      if (runningCalls.isHeld(responder)
+          || !runningCalls.tryReserve(responder, Use.LOADS, /* sizeBytes= */ 0, deadlineNanos)) {
+        return;
+      }
       leadership.context.bulkWork.runTask(
           () -> {
             if (leadership.isActiveBefore(deadlineNanos)) {
@@ -252,7 +260,7 @@ public final class FeedHandler {
         return;
       }
       leadership.context.countEvent(Event.FEED_STORE_READ);
-      leadership.context.bulkWork.recordWork(STORE_LOAD_WORK_BYTES);
+      leadership.context.bulkWork.recordStoreWork(STORE_LOAD_WORK_BYTES);
       leadership.store.loadChangeRows(
           range.getStart(),
           maxTimestamp,
@@ -289,7 +297,7 @@ public final class FeedHandler {
             if (loaded.hasRefusal()) {
               responder.sendResponse(loaded);
             } else if (!refuseIfRecoverable(wasSalvaging, hasLostValue(loaded))) {
-              leadership.context.bulkWork.recordWork(loaded.getSerializedSize());
+              leadership.context.bulkWork.recordStoreWork(loaded.getSerializedSize());
               List<FeedTransaction> transactions =
                   decoder.buildTransactions(loaded.getReadResult().getRecordsList());
               // mutation size-feed-deletes: replace condition with `false`

@@ -12,7 +12,12 @@ public final class BulkWorkQueue {
   public static final int MAX_TURN_BYTES = 128 << 10;
 
   /** Above this load in percent, each LOAD_PER_HALVING halves the work of a turn. */
-  private static final int MAX_IDLE_LOAD = 35;
+  private static final int MAX_FULL_WORK_LOAD = 64;
+
+  /** The same for loads from the store, which also take the cores' time on other threads. */
+  private static final int MAX_FULL_STORE_WORK_LOAD = 35;
+
+  private static final int MAX_STORE_HALVING_COUNT = 3;
 
   private static final int LOAD_PER_HALVING = 6;
   private static final int MAX_HALVING_COUNT = 7;
@@ -26,6 +31,7 @@ public final class BulkWorkQueue {
   private long remainingBytes = MAX_TURN_BYTES;
 
   private long lastTurnNanos;
+  private int storeHalvingCount;
 
   BulkWorkQueue(long nowNanos) {
     lastTurnNanos = nowNanos;
@@ -45,18 +51,28 @@ public final class BulkWorkQueue {
     remainingBytes -= sizeBytes;
   }
 
+  /** Like recordWork, for bytes that the store reads. */
+  public void recordStoreWork(long sizeBytes) {
+    recordWork(sizeBytes << storeHalvingCount);
+  }
+
   /** load is that of {@link CongestionDetector}. Returns whether tasks need another turn. */
   public boolean finishTurn(int load, long nowNanos) {
     while (!tasks.isEmpty() && remainingBytes > 0) {
       tasks.remove().run();
     }
-    // mutation feed-work-load: replace `load - MAX_IDLE_LOAD` with `0`
-    int halvingCount = Math.clamp((load - MAX_IDLE_LOAD) / LOAD_PER_HALVING, 0, MAX_HALVING_COUNT);
+    int halvingCount = countHalvings(load - MAX_FULL_WORK_LOAD, MAX_HALVING_COUNT);
+    storeHalvingCount = countHalvings(load - MAX_FULL_STORE_WORK_LOAD, MAX_STORE_HALVING_COUNT);
     long minBytes = (nowNanos - lastTurnNanos) / MAX_NANOS_PER_BYTE;
     lastTurnNanos = nowNanos;
     remainingBytes =
         Math.min(
             MAX_TURN_BYTES, remainingBytes + Math.max(minBytes, MAX_TURN_BYTES >> halvingCount));
     return !tasks.isEmpty();
+  }
+
+  private static int countHalvings(int excessLoad, int maxCount) {
+    // mutation feed-work-load: replace statement with `return 0;`
+    return Math.clamp(excessLoad / LOAD_PER_HALVING, 0, maxCount);
   }
 }

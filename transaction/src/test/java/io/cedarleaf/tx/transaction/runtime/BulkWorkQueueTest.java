@@ -13,16 +13,29 @@ class BulkWorkQueueTest {
   private int taskCount;
 
   @ParameterizedTest
-  @CsvSource({"33, 1, 2000", "47, 1, 500", "59, 2, 62", "100, 2, 31", "255, 40, 31"})
+  @CsvSource({
+    "33, 1, true, 2000",
+    "47, 1, true, 500",
+    "64, 1, true, 250",
+    "64, 1, false, 2000",
+    "88, 2, false, 62",
+    "100, 2, false, 31",
+    "255, 40, false, 31"
+  })
   @DetectsMutation(
       name = "feed-work-load",
       rule = "A loop does less work for feeds as its load rises, down to a minimum rate.")
-  void workOfOneSecondFollowsTheLoad(int load, int turnMillis, int expectedTaskCount) {
+  void workOfOneSecondFollowsTheLoad(
+      int load, int turnMillis, boolean readsStore, int expectedTaskCount) {
     for (int count = 0; count < 3_000; count++) {
       queue.runTask(
           () -> {
             taskCount++;
-            queue.recordWork(TASK_BYTES);
+            if (readsStore) {
+              queue.recordStoreWork(TASK_BYTES);
+            } else {
+              queue.recordWork(TASK_BYTES);
+            }
           });
     }
 

@@ -47,7 +47,7 @@ Each row is one cluster of 15 virtual four-core servers with 60 shards, at 40,00
 | 3. Less work under load, and fewer reads when they wait | 1.65 / 2.7, 0.52 / 1.6, 0.57 / 1.9 | 98, 135 / 157, 127, 117 | 29,000, 178 ms |
 | 4. Only store reads yield early; resends join | 0.37 / 1.2, in one window of 15 s | Not measured | Not measured |
 
-Each consumer of rows 1 to 3 began 3 to 7 s behind, and the first window of row 3 includes its catch-up. Row 3's windows without a reader still had an active feed. Row 4 is today's code; its run was cut short when the machines' budget ended.
+Each consumer of rows 1 to 3 began 3 to 7 s behind, and the first window of row 3 includes its catch-up. Row 3's windows without a reader still had an active feed. Row 4 is today's code; its run was cut short when the machines' budget ended, and 196 saves failed in its first 3 s, on new nodes at 8,000 saves/s. The workload's verification passed on the servers of row 3. No run on these machines completed a comparison of the feed with the data.
 
 ### 1. The gate turned bursts into an oscillation
 
@@ -61,7 +61,7 @@ A wrong guess was garbage collection: the next run's pauses took 9 to 42 ms, abo
 
 ### 3. Slowing everything slows the consumer that costs least
 
-The amount now halved for each 6 points of load above 35. No save failed beside a catch-up, but a busy loop needed up to 750 ms to merge one page, by the gaps between deliveries, and the pages behind it waited. A consumer that keeps up costs only a tenth of a core per node, and delaying it makes its reads dearer. So row 4 slows store reads from a load of 35 on, and everything else only near congestion.
+The amount now halved for each 6 points of load above 35. No save failed beside a catch-up, but deliveries had gaps of up to 750 ms. That is probably how long a busy loop now needed to merge one page, while the pages behind it waited. A consumer that keeps up costs only a tenth of a core per node, and delaying it makes its reads dearer. So row 4 slows store reads from a load of 35 on, and everything else only near congestion.
 
 `BackgroundPacer` was not used. Its least speed is half of the node's write rate, which is more than the busiest loop of row 2 could afford.
 

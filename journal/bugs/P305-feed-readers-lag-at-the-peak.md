@@ -1,9 +1,13 @@
-# P305: With the defaults, feeds and the continuous backup lag at the peak (open)
+# P305: With the defaults, feeds and the continuous backup lagged at the peak
 
 **Found by** an independent tester, a model.
 
-**Symptom.** With 0.8.0 on 15 machines at 40,000 saves/s, the default continuous backup copied 13,000 saves/s, and a feed of one part 2,400. With `--parallelism 60`, the backup stayed 3 s behind in 3 of 3 runs.
+**How it showed.** With 0.8.0 on 15 machines at 40,000 saves/s, the default continuous backup copied 13,000 saves/s, and a feed of one part 2,400.
 
-**Cause.** In that release, a reader was bound by latency. It had one page of under 1 MB in flight for each part, and each page began with a replicated command on every shard. The feed's code has changed since, and that load was not run again.
+**Cause.** A reader was bound by latency. It had one page in flight for each part, and each page began with a replicated command on every shard.
 
-**Open.** No fix was tried. **Test.** None. It is a throughput on real machines.
+**Fix.** Readers have [several intervals of commit time in flight](../feed-prefetch.md), which need no resolving round, and which different nodes merge. One Java consumer of one part now keeps up with that load. Its lag at p99 was 1.2 s, against a goal of 1 s, and a catch-up from the store [remains slow](P700-catch-up-from-the-store.md).
+
+**Cost.** A busy reader holds up to 128 MiB of pages. Reads and pages have five new fields, which nodes offer from cluster version 2 on.
+
+**Tests.** `FeedPrefetchTest`, `tests/feed-prefetch.test.ts`, and the tests of intervals in `FeedTest`.

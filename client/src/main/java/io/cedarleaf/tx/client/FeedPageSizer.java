@@ -72,6 +72,7 @@ final class FeedPageSizer {
     } else if (sizeBytes == previousBytes) {
       int partCount = FeedPosition.decodePosition(page.getPosition()).partCount();
       long maxCount = Math.min(MAX_READ_COUNT, maxBufferBytes / partCount / sizeBytes);
+      // mutation feed-parallel-reads: replace `readCount + 1` with `1`
       readCount = (int) Math.max(1, Math.min(readCount + 1, maxCount));
     }
   }

@@ -71,6 +71,7 @@ class FeedPrefetchTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(name = "feed-parallel-reads", rule = "A reader has several pages in flight.")
   void readerCatchesUpAtThreeTimesTheWriteRate() {
     sendSaves(9 * SAVES_PER_SECOND);
     cluster.runFor(SECOND);
@@ -78,7 +79,7 @@ class FeedPrefetchTest extends ScriptedTest {
     startReader();
     cluster.runFor(SECOND.multipliedBy(3));
 
-    assertThat(receivedIds).hasSameSizeAs(commits);
+    assertThat(receivedIds.size()).isEqualTo(commits.size());
     finishReader();
   }
 

@@ -195,7 +195,9 @@ class FeedBenchmark(Benchmark):
         )
         for phase, (start_step, end_step) in zip(self.phases, self.clock_steps, strict=True):
             if abs(end_step - start_step) > MAX_CLOCK_STEP_SECONDS:
-                print(f"{phase.name}: void, the wall clock stepped by {end_step - start_step:.1f} s")
+                print(
+                    f"{phase.name}: void, the wall clock stepped by {end_step - start_step:.1f} s"
+                )
             else:
                 self.print_phase(phase, round(start_step))
         sys.stdout.flush()

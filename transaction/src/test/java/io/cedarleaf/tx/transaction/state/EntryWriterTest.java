@@ -16,7 +16,7 @@ final class EntryWriterTest {
     for (int tick = 0; tick < 20; tick++) {
       writer.trimCapacity();
       writeAndTakeEntry(200 << 10);
-      assertThat(writer.buffer.byteArray() == firstArray).isTrue();
+      assertThat(writer.buffer.byteArray()).isSameAs(firstArray);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server.loop.context;
 
 import io.cedarleaf.tx.storage.file.DiskBudget;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What the loops of one node share, besides memory.
@@ -14,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public record NodeResources(
     DiskBudget diskBudget,
     SharedRate backgroundRate,
-    AtomicInteger pacedTransferCount,
+    SharedCount pacedTransferCount,
     SharedRate snapshotRate,
     SharedRate checkRate,
     LoopVersions versions) {
@@ -22,7 +21,7 @@ public record NodeResources(
     this(
         new DiskBudget(),
         new SharedRate(),
-        new AtomicInteger(),
+        new SharedCount(),
         new SharedRate(),
         new SharedRate(),
         new LoopVersions());

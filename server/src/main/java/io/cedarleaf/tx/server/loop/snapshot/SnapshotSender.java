@@ -360,7 +360,7 @@ public final class SnapshotSender implements LoopComponent {
     private void setPaced(boolean value) {
       if (isPaced != value) {
         isPaced = value;
-        context.getNodeResources().pacedTransferCount().addAndGet(value ? 1 : -1);
+        context.getNodeResources().pacedTransferCount().add(value ? 1 : -1);
       }
     }
 

@@ -68,10 +68,6 @@ final class Dispatcher {
   private long lastSequenceNumber;
   private long nowNanos;
   private long lastTickNanos;
-
-  /** When a call last found no available node. */
-  private long outageNanos = Long.MIN_VALUE;
-
   private boolean tickScheduled;
   private boolean idleRefreshStarted;
   private boolean closed;
@@ -316,7 +312,7 @@ final class Dispatcher {
       return;
     }
     Node node = router.chooseFirstNode(call, hotSlots, nowNanos);
-    if (node != null && node.getWindow(call).shouldShed(node.getWindow(call).callCount)) {
+    if (node != null && node.getWindow(call).shouldShed(node.getWindow(call).callCount, nowNanos)) {
       completeCall(
           call,
           Responses.createRefusal(
@@ -441,21 +437,7 @@ final class Dispatcher {
     if (previous != null && (node == null ? previous.isAvailable() : isWorse(node, previous))) {
       node = previous;
     }
-    Route route = router.getRoute(call);
-    if (node == null) {
-      outageNanos = nowNanos;
-    } else if (call.inFlight
-        || route == null
-        || route.backlogGate.tryAcquireSend(call, outageNanos, nowNanos)) {
-      sendCall(call, node);
-    } else {
-      // Any replica may become the leader, and must be available by then.
-      for (Node replica : route.replicas) {
-        if (!replica.isAvailable()) {
-          checkNode(replica);
-        }
-      }
-    }
+    sendCall(call, node);
   }
 
   private static boolean isWorse(Node node, Node other) {
@@ -493,9 +475,10 @@ final class Dispatcher {
     boolean unknown =
         response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN;
     if (!unknown && !response.hasRefusal() && !response.getResultWithheld()) {
-      router.recordServed(call, node, response.hasLeaderHint(), nowNanos);
+      router.recordServed(call, node, response.hasLeaderHint());
       limiter.recordCompletion();
-      requireNonNull(call.firstNode).recordServedCall(call);
+      OverloadWindow window = requireNonNull(call.firstNode).getWindow(call);
+      window.recordServed(window.callCount - 1);
       completeCall(call, response);
       return;
     }
@@ -524,7 +507,7 @@ final class Dispatcher {
       retryable = call.hasUnknownOutcome();
     } else if (code == RefusalCode.OVERLOADED) {
       OverloadWindow window = requireNonNull(call.firstNode).getWindow(call);
-      window.recordOverload(window.callCount);
+      window.recordOverload(window.callCount, nowNanos);
       // Without the budget, a node that refuses its backlog would receive it twice more.
       retryable =
           call.hasUnknownOutcome()

@@ -43,8 +43,6 @@ final class Node {
   /** A node at its staging limit refuses stagings, and still serves all other calls. */
   private final OverloadWindow stagingWindow = new OverloadWindow();
 
-  private final OverloadWindow[] windows = {commitWindow, readWindow, stagingWindow};
-
   Node(String endpoint) {
     this.endpoint = endpoint;
   }
@@ -74,17 +72,5 @@ final class Node {
     }
     // mutation client-read-window: replace `readWindow` with `commitWindow`
     return call.decidesOutcome ? commitWindow : readWindow;
-  }
-
-  /** A window without outstanding calls is relaxed too, or it would outlive the overload. */
-  void recordServedCall(Call call) {
-    OverloadWindow servedWindow = getWindow(call);
-    servedWindow.recordServed(servedWindow.callCount - 1);
-    for (OverloadWindow window : windows) {
-      if (window.callCount == 0) {
-        // mutation client-idle-overload-window: delete statement
-        window.recordServed(0);
-      }
-    }
   }
 }

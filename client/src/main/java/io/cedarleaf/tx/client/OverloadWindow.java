@@ -14,17 +14,26 @@ final class OverloadWindow {
   /** The window ends when it exceeds the outstanding calls by this factor. */
   private static final int UNUSED_FACTOR = 8;
 
+  /** The window ends this long after the last refusal, since the node has room again. */
+  private static final long LIFETIME_NANOS = 1_000_000_000;
+
   /** The outstanding calls that count against this window since their first send. */
   int callCount;
 
   private double excessRefusalCount;
   private double window = Double.POSITIVE_INFINITY;
+  private long refusalNanos;
 
-  boolean shouldShed(int activeCount) {
+  boolean shouldShed(int activeCount, long nowNanos) {
+    // mutation client-overload-window-expiry: replace condition with `false`
+    if (nowNanos - refusalNanos > LIFETIME_NANOS) {
+      window = Double.POSITIVE_INFINITY;
+    }
     return activeCount >= window;
   }
 
-  void recordOverload(int activeCount) {
+  void recordOverload(int activeCount, long nowNanos) {
+    refusalNanos = nowNanos;
     if (Double.isFinite(window)) {
       window = Math.max(MIN_WINDOW, window - 1);
     } else if (++excessRefusalCount >= MIN_WINDOW) {

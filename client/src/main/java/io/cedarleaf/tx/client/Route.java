@@ -11,8 +11,6 @@ final class Route {
   /** The presumed leader is first. */
   final List<Node> replicas = new ArrayList<>();
 
-  final BacklogGate backlogGate = new BacklogGate();
-
   /** The term of the newest leader that a cluster map has named. */
   long term;
 

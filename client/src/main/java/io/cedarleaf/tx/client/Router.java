@@ -225,12 +225,11 @@ final class Router {
   }
 
   /** Takes note that node served call, by forwarding it if hasHint is set. */
-  void recordServed(Call call, Node node, boolean hasHint, long nowNanos) {
+  void recordServed(Call call, Node node, boolean hasHint) {
     Route route = getRoute(call);
     if (route == null) {
       return;
     }
-    route.backlogGate.recordServed(nowNanos);
     // A leader that has disconnected returns as a new process, too slow to forward the calls of all
     // its
     // shards.

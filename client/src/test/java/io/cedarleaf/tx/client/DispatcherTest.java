@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,53 +49,6 @@ class DispatcherTest {
     cluster.advanceMillis(1_000);
     assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(cluster.sends).hasSize(1_100);
-  }
-
-  @Test
-  void sendsTheBacklogOfAnOutageOnlyToTheLeaderOnceItServes() {
-    List<CompletableFuture<?>> commits = createBacklogAndRestoreOneNode();
-    assertThat(cluster.sends).hasSize(BacklogGate.MAX_TRIAL_COUNT);
-    assertThat(cluster.sends).extracting(Send::endpoint).containsOnly("n:1");
-
-    cluster.silentEndpoints.clear();
-    cluster.advanceMillis(300);
-    List<Send> trials = List.copyOf(cluster.sends);
-    cluster.sends.clear();
-    cluster.handler = request -> COMMITTED;
-    Response forwarded =
-        COMMITTED.toBuilder().setLeaderHint(LeaderHint.newBuilder().setNodeId(2)).build();
-    trials.forEach(send -> cluster.respond(send, forwarded));
-    cluster.advanceMillis(50);
-
-    assertThat(commits).allMatch(CompletableFuture::isDone);
-    assertThat(cluster.sends).extracting(Send::endpoint).containsOnly("n:2");
-  }
-
-  @Test
-  void sendsTheBacklogOfAnOutageInTimeAlthoughNoTrialIsAnswered() {
-    List<CompletableFuture<?>> commits = createBacklogAndRestoreOneNode();
-    cluster.advanceMillis(4_500);
-
-    assertThat(commits).noneMatch(CompletableFuture::isDone);
-    assertThat(cluster.sends.stream().map(send -> send.request().getRequestId()))
-        .extracting(requestId -> requestId >>> Call.SEND_COUNT_BITS)
-        .containsAll(LongStream.rangeClosed(1, commits.size()).boxed().toList());
-  }
-
-  private List<CompletableFuture<?>> createBacklogAndRestoreOneNode() {
-    var client = cluster.createConnectedClient();
-    for (String endpoint : List.of("seed:1", "n:0", "n:1", "n:2")) {
-      cluster.silentEndpoints.add(endpoint);
-      cluster.listener.onDisconnected(endpoint, "connection reset");
-    }
-    var commits = new ArrayList<CompletableFuture<?>>();
-    for (int index = 0; index < 1_000; index++) {
-      commits.add(client.commit(ID, STEPS));
-    }
-    cluster.advanceMillis(2_000);
-    cluster.silentEndpoints.remove("n:1");
-    cluster.advanceMillis(300);
-    return commits;
   }
 
   @Test
@@ -664,17 +616,13 @@ class DispatcherTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "client-idle-overload-window",
-      rule =
-          "The bound on stagings ends once other calls are served and no staging is outstanding.")
   void shedsNoStagingsOnceCommitsAreServedAfterTheOverload() {
     var client = cluster.createConnectedClient();
     cluster.handler = request -> request.hasStage() ? OVERLOADED : COMMITTED;
     for (int index = 0; index < 100; index++) {
       var unused = client.stage(ID, index, STEPS.get(0));
     }
-    cluster.advanceMillis(1_000);
+    cluster.advanceMillis(1_500);
     assertThat(countFailures(client, 10)).isZero();
 
     cluster.sends.clear();
@@ -696,7 +644,7 @@ class DispatcherTest {
     for (int index = 0; index < 100; index++) {
       var unused = client.read(List.of(FakeCluster.NOTE));
     }
-    cluster.advanceMillis(1_000);
+    cluster.advanceMillis(300);
 
     cluster.sends.clear();
     cluster.handler = request -> request.hasRead() ? null : COMMITTED;
@@ -752,7 +700,12 @@ class DispatcherTest {
     for (int index = 0; index < commitCount; index++) {
       commits.add(client.commit(ID, STEPS));
     }
-    cluster.advanceMillis(20_000);
+    // Any further time would end the client's overload windows.
+    for (int step = 0;
+        step < 2_000 && !commits.stream().allMatch(CompletableFuture::isDone);
+        step++) {
+      cluster.advanceMillis(10);
+    }
     assertThat(commits).allMatch(CompletableFuture::isDone);
     return commits.stream().filter(CompletableFuture::isCompletedExceptionally).count();
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.simulation.MeteredLoad.Phase;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +21,11 @@ class OverloadTest extends ScriptedTest {
   private final List<Phase> phases = new ArrayList<>();
 
   @Test
+  @DetectsMutation(
+      name = "flow-credits-of-backlog",
+      rule = "Requests that have waited get more credits, so a backlog lowers no throughput.")
   void keepsItsGoodputAtThreeTimesItsCapacityAndRecovers() {
     MeteredLoad load = startLoad();
-    // Until then, leaders count as cold, and their requests wait instead of being refused.
     cluster.runFor(Duration.ofSeconds(30));
     int capacity = (int) load.measureCapacity(1_024, 3);
     Phase before = load.runPhase(capacity / 4, 1_000);
@@ -35,16 +36,64 @@ class OverloadTest extends ScriptedTest {
     load.waitUntilIdle();
 
     double ratio = overload.goodput() / capacity;
-    assertThat(ratio).isGreaterThanOrEqualTo(0.95);
+    assertThat(ratio).isBetween(0.95, 1.1);
     assertThat(after.getFailedCount()).isZero();
     assertThat(after.getSaves().p99Millis()).isLessThan(1.2 * before.getSaves().p99Millis());
     assertThat(cluster.getEventCounts())
         .containsEntry("request_timed_out", 0L)
         .containsEntry("aborted_unavailable", 0L);
-    KnownBug.tolerateFailure(
-        "P28",
-        "goodput ratio",
-        () -> assertThat(ratio).as("goodput ratio").isLessThanOrEqualTo(1.1));
+  }
+
+  @Test
+  void refusesTheExcessOfALastingOverloadWithoutADelay() {
+    MeteredLoad load = startLoad();
+    // The first 8 s of congestion start no shedding.
+    load.runPhase(6 * RATE, 11_000);
+    Phase overload = load.runPhase(6 * RATE, 3_000);
+    load.waitUntilIdle();
+
+    assertThat(overload.goodput()).isGreaterThan(1.8 * RATE);
+    assertThat(overload.getSaves().p50Millis()).isLessThan(50);
+    assertThat(overload.getSaves().p99Millis()).isLessThan(4_000);
+  }
+
+  @Test
+  void failsNoSaveOfABurstThatItCanServeInTime() {
+    MeteredLoad load = startLoad();
+    cluster.runFor(Duration.ofSeconds(30));
+    load.measureCapacity(1_024, 8);
+    phases.add(load.runPhase(4 * RATE, 2_500));
+    phases.add(load.runPhase(RATE / 2, 3_000));
+
+    assertNoFailure(load);
+  }
+
+  @Test
+  void failsNoSaveWhenTheLoadStartsOnIdleAndColdNodes() {
+    MeteredLoad load = startLoad();
+    cluster.runFor(Duration.ofSeconds(30));
+    for (double slowdown = 3; slowdown >= 1; slowdown -= 0.25) {
+      load.setCpuCostFactor(slowdown * COST_FACTOR);
+      phases.add(load.runPhase(RATE, 1_000));
+    }
+    phases.add(load.runPhase(RATE, 4_000));
+
+    assertNoFailure(load);
+  }
+
+  @Test
+  void failsNoRequestNearCapacityWhenOneDiskStalls() {
+    MeteredLoad load = startLoad(/* readsPerSave= */ 2);
+    cluster.runFor(Duration.ofSeconds(30));
+    // With its reads, that is about 80% of the capacity.
+    int saveRate = 920;
+    phases.add(load.runPhase(saveRate, 3_000));
+    cluster.getNode(0).setDiskStalled(true);
+    phases.add(load.runPhase(saveRate, 2_000));
+    cluster.getNode(0).setDiskStalled(false);
+    phases.add(load.runPhase(saveRate, 6_000));
+
+    assertNoFailure(load);
   }
 
   @ParameterizedTest
@@ -122,8 +171,12 @@ class OverloadTest extends ScriptedTest {
   }
 
   private MeteredLoad startLoad() {
+    return startLoad(/* readsPerSave= */ 0);
+  }
+
+  private MeteredLoad startLoad(int readsPerSave) {
     startCluster(3, 6);
-    var load = new MeteredLoad(cluster, /* readsPerSave= */ 0, /* seed= */ 1);
+    var load = new MeteredLoad(cluster, readsPerSave, /* seed= */ 1);
     load.setCpuCostFactor(COST_FACTOR);
     return load;
   }

@@ -195,6 +195,7 @@ final class GarbageCollector {
   private final class Sweep {
     private final long horizon;
     private final long tombstoneHorizon;
+    private final long previousHorizon = collectedHorizon;
     private byte[] listKey = keys.createGarbageKey(0, 0, 0);
     private byte[] tombstoneListKey = keys.createTombstoneListKey(listKey);
 
@@ -239,6 +240,10 @@ final class GarbageCollector {
     }
 
     private WriteBatch findChangeRows(Cursor cursor, WriteBatch deletes) {
+      // After a start, each search passes all deletion markers until a row has been deleted.
+      if (horizon == previousHorizon) {
+        return deletes;
+      }
       for (byte[] key = cursor.seek(changeKey);
           key != null
               && GroupKeys.getGarbageTimestamp(key) <= horizon

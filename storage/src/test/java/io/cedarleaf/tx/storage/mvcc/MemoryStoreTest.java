@@ -105,6 +105,20 @@ class MemoryStoreTest extends StoreContractTest {
   }
 
   @Test
+  void searchesNoChangeRowAgainAtTheSameHorizon() {
+    putChangeRow(2 * SECOND);
+    collectAllGarbage(SECOND);
+
+    long startCount = disk.getCursorMoveCount();
+    collectAllGarbage(SECOND);
+    long repeatedCount = disk.getCursorMoveCount() - startCount;
+    collectAllGarbage(SECOND + 1);
+    long advancedCount = disk.getCursorMoveCount() - startCount - repeatedCount;
+
+    assertThat(repeatedCount).isLessThan(advancedCount);
+  }
+
+  @Test
   void returnsChangeRowsOnceAndInOrder() {
     var random = new Random(1);
     List<Long> timestamps =

@@ -2,7 +2,6 @@ package io.cedarleaf.tx.transaction.gateway;
 
 import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * Reads and writes have separate queues, and all large requests share one.
  */
 final class Admission {
-  /** A newer leader may still be compiling its code, so its congestion is expected to end. */
-  private static final long LEADER_WARM_UP_NANOS = SECONDS.toNanos(30);
-
   /** Stands for a resource that no loop measures. */
   private static final int LATE_REQUEST_LOAD = 150;
 
@@ -49,6 +45,7 @@ final class Admission {
   private int requestCount;
   private long requestBytes;
   private long periodEndNanos;
+  private long lastTickNanos;
   private int finishedReadCount;
   private int finishedWriteCount;
 
@@ -59,6 +56,7 @@ final class Admission {
     this.starter = starter;
     queues = new CreditQueue[2 * (context.shardMap.getShardCount() + 1)];
     periodEndNanos = context.getNowNanos();
+    lastTickNanos = periodEndNanos;
   }
 
   void addRequest(ClientRequest request) {
@@ -94,16 +92,15 @@ final class Admission {
     boolean isLate =
         outcome.getStatus() != TransactionStatus.ABORTED
             && context.hasPassed(request.startNanos + request.getTimeoutNanos() / 2);
+    long waitedNanos = request.startNanos - request.arrivalNanos;
     for (int index = 0; index < request.creditedShards.length; index++) {
       CreditQueue queue = getQueue(request, index);
       int load = isLate ? LATE_REQUEST_LOAD : getLoad(request, queue);
-      if (isAnswered
-          && load >= HIGH_LOAD
-          && !hasNewLeader(queue)
-          && !rpcClient.hasStartedToLead(LEADER_WARM_UP_NANOS)) {
+      if (isAnswered && load >= HIGH_LOAD) {
         overload.recordCongestedRequest();
       }
-      queue.releaseCredits(request.cost, isAnswered, load);
+      queue.releaseCredits(
+          request.cost, isAnswered, load, isLate ? 0 : queue.getWaitShare(waitedNanos));
       startWaitingRequests(queue);
     }
   }
@@ -121,14 +118,16 @@ final class Admission {
 
   void tick() {
     boolean periodEnded = context.hasPassed(periodEndNanos);
+    long tickIntervalNanos = context.getNowNanos() - lastTickNanos;
+    lastTickNanos = context.getNowNanos();
     int waitingCount = 0;
     for (int index = activeQueues.nextSetBit(0);
         index >= 0;
         index = activeQueues.nextSetBit(index + 1)) {
       CreditQueue queue = getQueue(index);
-      refuseExpiredRequests(queue);
+      queue.updateMaxLength(overload.getExcess(), tickIntervalNanos);
+      refuseExcessRequests(queue);
       waitingCount += queue.waitingRequests.size();
-      queue.updateMaxLength(overload.isOverloaded());
       if (periodEnded) {
         finishPeriod(queue, (index % 2 == 1 ? finishedReadCount : finishedWriteCount) > 0);
       }
@@ -158,11 +157,6 @@ final class Admission {
   private boolean isAnswering(CreditQueue queue) {
     return queue.shard == CreditQueue.ALL_SHARDS
         || rpcClient.hasReplied(queue.shard, 2 * CreditQueue.PERIOD_NANOS);
-  }
-
-  private boolean hasNewLeader(CreditQueue queue) {
-    return queue.shard != CreditQueue.ALL_SHARDS
-        && rpcClient.getLeaderAgeNanos(queue.shard) < LEADER_WARM_UP_NANOS;
   }
 
   /**
@@ -201,28 +195,46 @@ final class Admission {
   private void enqueueRequest(ClientRequest request, CreditQueue queue) {
     // The last quarter of each limit is reserved for the requests that need not wait.
     TransactionOptions options = context.options;
-    if (queue.isFull()) {
-      overload.recordRefusal();
-      refuseRequest(request, createRefusal(queue));
-    } else if (requestCount > options.maxRequestCount() - options.maxRequestCount() / 4
+    if (queue.isFull()
+        || requestCount > options.maxRequestCount() - options.maxRequestCount() / 4
         || requestBytes - request.sizeBytes > options.maxRequestBytes() / 4 * 3) {
-      refuseRequest(request, createRefusal(queue));
+      refuseWaitingRequest(request, queue);
     } else {
       queue.waitingRequests.add(request);
-      overload.recordWaitingRequest(request.getLatestStartNanos() - request.arrivalNanos);
+      recordWait(request, queue);
     }
   }
 
   private void startWaitingRequests(CreditQueue queue) {
     while (!queue.waitingRequests.isEmpty() && queue.hasCredit()) {
-      advanceRequest(queue.waitingRequests.remove());
+      ClientRequest request = queue.waitingRequests.remove();
+      recordWait(request, queue);
+      advanceRequest(request);
     }
   }
 
-  private void refuseExpiredRequests(CreditQueue queue) {
+  private void refuseExcessRequests(CreditQueue queue) {
     while (!queue.waitingRequests.isEmpty()
-        && context.hasPassed(queue.waitingRequests.element().getLatestStartNanos())) {
-      refuseRequest(queue.waitingRequests.remove(), createRefusal(queue));
+        && (queue.exceedsMaxLength()
+            || context.hasPassed(queue.waitingRequests.element().getLatestStartNanos()))) {
+      refuseWaitingRequest(queue.waitingRequests.remove(), queue);
+    }
+  }
+
+  private void refuseWaitingRequest(ClientRequest request, CreditQueue queue) {
+    recordWait(request, queue);
+    if (queue.wasCongested()) {
+      overload.recordRefusal();
+    }
+    refuseRequest(request, createRefusal(queue));
+  }
+
+  /** The wait for a shard that is down is no sign of overload. */
+  private void recordWait(ClientRequest request, CreditQueue queue) {
+    if (queue.wasCongested()) {
+      overload.recordWait(
+          context.getNowNanos() - request.arrivalNanos,
+          request.getLatestStartNanos() - request.arrivalNanos);
     }
   }
 

@@ -25,6 +25,12 @@ final class CreditQueue {
   /** For this long after congestion, credits grow only as requests end. */
   private static final long CONGESTION_MEMORY_NANOS = 4 * PERIOD_NANOS;
 
+  /** At twice the capacity, a queue that sheds load shrinks by a factor of e in this time. */
+  private static final long SHRINK_NANOS = 8 * PERIOD_NANOS;
+
+  /** The wait from which the target load is highest. See journal/late-shedding.md. */
+  private static final long LONG_WAIT_NANOS = MILLISECONDS.toNanos(1_300);
+
   /** The minimum credits of all nodes together, which an unprepared leader may get at once. */
   private static final int CLUSTER_MIN_CREDITS = 1_024;
 
@@ -94,23 +100,32 @@ final class CreditQueue {
 
   void acquireCredits(int cost) {
     usedCredits += cost;
-    maxLength = Math.max(credits, maxLength - 0.5);
   }
 
   /**
-   * In each round trip, credits double at the load of an idle loop, stay at FULL_LOAD, and fall by
-   * three quarters at the highest load. A request without an answer says nothing about the load.
+   * In each round trip, credits double at the load of an idle loop, stay at the target load, and
+   * fall above it. That is FULL_LOAD, or twice that at a waitShare of 1: after a long wait, longer
+   * turns add little latency, and larger batches cost less per request. It also gives the loops
+   * with the oldest requests the largest share of a leader. A request without an answer says
+   * nothing about the load.
    */
-  void releaseCredits(int cost, boolean isAnswered, int load) {
+  void releaseCredits(int cost, boolean isAnswered, int load, double waitShare) {
     if (isAnswered && load >= HIGH_LOAD) {
       congestedNanos = context.getNowNanos();
     }
-    double change = Math.min(1, (FULL_LOAD - load) / (2.0 * Math.clamp(load, 1, FULL_LOAD)));
+    // mutation flow-credits-of-backlog: replace `1 + waitShare` with `1`
+    double targetLoad = FULL_LOAD * (1 + waitShare);
+    double change = Math.min(1, (targetLoad - load) / (2.0 * Math.clamp(load, 1, targetLoad)));
     if (!isAnswered || usedCredits * HEADROOM_FACTOR < credits) {
       change = Math.min(change, -DECAY);
     }
     addCredits(change * cost);
     usedCredits -= cost;
+  }
+
+  /** Returns 0 to 1. A queue that sheds load is short only for that reason, and counts as long. */
+  double getWaitShare(long waitedNanos) {
+    return Double.isFinite(maxLength) ? 1 : Math.min(1, (double) waitedNanos / LONG_WAIT_NANOS);
   }
 
   /**
@@ -128,16 +143,25 @@ final class CreditQueue {
     return waitingRequests.size() >= maxLength;
   }
 
-  /** Under overload, the queue of a congested shard stops growing, and shrinks to the credits. */
-  void updateMaxLength(boolean isOverloaded) {
-    if (!isOverloaded) {
+  /**
+   * Under overload, the queue of a congested shard stops growing, and shrinks to the credits at a
+   * speed in proportion to excess. So a slight overload fails few requests.
+   */
+  void updateMaxLength(double excess, long intervalNanos) {
+    if (excess == 0) {
       maxLength = Double.POSITIVE_INFINITY;
     } else if (wasCongested()) {
-      maxLength = Math.min(maxLength, Math.max(credits, waitingRequests.size()));
+      double length = Math.min(maxLength, waitingRequests.size());
+      maxLength = Math.max(credits, length / (1 + excess * intervalNanos / SHRINK_NANOS));
     }
   }
 
-  private boolean wasCongested() {
+  /** Allows for the request that has entered a queue whose maxLength is not a whole number. */
+  boolean exceedsMaxLength() {
+    return waitingRequests.size() > maxLength + 1;
+  }
+
+  boolean wasCongested() {
     return !context.hasPassed(congestedNanos + CONGESTION_MEMORY_NANOS);
   }
 

@@ -1,114 +1,124 @@
 package io.cedarleaf.tx.transaction.gateway;
 
 /**
- * Tells overload from a backlog. A stall, latency or a cold leader also makes requests wait, but
- * only under overload do they keep accumulating while congested leaders keep answering.
- *
- * <p>A failure also shifts load between loops for a few seconds, which requests can wait out. So
- * shedding starts only when the backlog is about to use up their timeouts. Only a rise in demand is
- * projected, since placement soon restores most of the capacity that a failure takes. Times are in
- * periods of {@link CreditQueue#PERIOD_NANOS}. See journal/drill.md.
+ * Tells overload from a backlog. A stall, a failover, a cold process and a burst all make requests
+ * wait, and most end before a timeout does. So a loop is overloaded only if its backlog grows while
+ * congested leaders answer, and requests no longer start in time, or will not within 3 s. Counts
+ * are per period of {@link CreditQueue#PERIOD_NANOS}. See journal/late-shedding.md.
  */
 final class OverloadDetector {
-  /** The wait that may accumulate under congestion in any case. */
-  private static final double MIN_DELAY_PERIODS = 3;
-
-  /** The part of the longest permitted wait that the projected backlog may take. */
-  private static final double MAX_WAIT_SHARE = 2.0 / 3;
-
-  /** How far ahead the excess demand of the last two periods is projected. */
-  private static final int HORIZON_PERIOD_COUNT = 24;
-
-  /** Two periods in a row below this part of the peak rate are a stall, such as a failover. */
-  private static final double STALL_SHARE = 0.25;
-
-  /** For this long after a stall, clients move their backlog, and the peak rate is too low. */
-  private static final int BACKLOG_PERIOD_COUNT = 12;
-
-  private static final double PEAK_DECAY_PER_PERIOD = 0.95;
-
-  /** Replies come in bursts, so the best period would overstate the capacity. */
+  /** Replies come in bursts, so one period says little about a rate. */
   private static final int SMOOTHING_PERIOD_COUNT = 4;
+
+  /** After a stall, credits need this long to reach the capacity. */
+  private static final int MIN_CONGESTED_PERIOD_COUNT = 8;
+
+  /** A process compiles its code only under load, so its first congestion shows no capacity. */
+  private static final int COLD_PERIOD_COUNT = 32;
+
+  /** How far ahead the demand above the capacity is projected. */
+  private static final int HORIZON_PERIOD_COUNT = 12;
 
   /** A half-life of 17 s, which outlasts the moves of leaders after a failure. */
   private static final double CAPACITY_DECAY_PER_PERIOD = 0.99;
 
-  /** Overload ends after this many periods without a refusal. */
-  private static final int QUIET_PERIOD_COUNT = 4;
+  /** Overload ends once the refusals are below this part of the excess that started it. */
+  private static final double END_SHARE = 0.25;
 
-  /** For this long after a refusal, clients may hide the overload by shedding load themselves. */
-  private static final int RELAPSE_PERIOD_COUNT = 40;
+  /** Half of the one refusal for three answers that a client gets while it sheds load itself. */
+  private static final double MAX_END_EXCESS = 1.0 / 6;
+
+  /** Keeps a queue shrinking in an overload that started with almost no excess. */
+  private static final double MIN_EXCESS = 0.05;
 
   private boolean congested;
+  private long consecutiveCongestedCount;
+  private long totalCongestedCount;
+  private int refusedCount;
   private int lastWaitingCount;
-  private int lastFinishedCount;
-  private double lastExcessPeriods;
+  private long longestWaitNanos;
+  private long permittedWaitNanos;
   private double meanFinishedCount;
+  private double meanRefusedCount;
+  private double meanUnservedCount;
   private double capacityCount;
-  private double peakFinishedCount = 1;
-  private double delayPeriods;
-  private long maxWaitNanos;
-  private long periodNumber;
-  private long stallPeriodNumber = -BACKLOG_PERIOD_COUNT;
-  private long refusalPeriodNumber = -RELAPSE_PERIOD_COUNT;
+  private double excess;
 
-  boolean isOverloaded() {
-    return periodNumber - refusalPeriodNumber < QUIET_PERIOD_COUNT;
+  /**
+   * Returns the unserved demand at the start of the overload as a multiple of the capacity, or 0 if
+   * there is no overload.
+   */
+  double getExcess() {
+    return excess;
   }
 
-  /** Notes that a congested and warm leader has answered a request. */
+  /** Notes that a congested leader has answered a request. */
   void recordCongestedRequest() {
     congested = true;
   }
 
-  /** Notes that a request has entered a queue, in which it may stay for permittedWaitNanos. */
-  void recordWaitingRequest(long permittedWaitNanos) {
-    maxWaitNanos = Math.max(maxWaitNanos, permittedWaitNanos);
+  /** Notes that a request has waited for a congested leader for waitedNanos of permittedNanos. */
+  void recordWait(long waitedNanos, long permittedNanos) {
+    longestWaitNanos = Math.max(longestWaitNanos, waitedNanos);
+    permittedWaitNanos = Math.max(permittedWaitNanos, permittedNanos);
   }
 
+  /** Notes that a request for a congested leader was refused. */
   void recordRefusal() {
-    refusalPeriodNumber = periodNumber;
+    refusedCount++;
   }
 
   /** finishedCount requests were answered in the period, and waitingCount wait at its end. */
   void finishPeriod(int finishedCount, int waitingCount) {
-    periodNumber++;
-    peakFinishedCount =
-        Math.max(Math.max(1, finishedCount), peakFinishedCount * PEAK_DECAY_PER_PERIOD);
-    meanFinishedCount += (finishedCount - meanFinishedCount) / SMOOTHING_PERIOD_COUNT;
+    consecutiveCongestedCount = congested ? consecutiveCongestedCount + 1 : 0;
+    totalCongestedCount += congested ? 1 : 0;
+    meanFinishedCount = smoothCount(meanFinishedCount, finishedCount);
+    meanRefusedCount = smoothCount(meanRefusedCount, refusedCount);
+    int unservedCount = waitingCount - lastWaitingCount + refusedCount;
+    meanUnservedCount = congested ? smoothCount(meanUnservedCount, unservedCount) : 0;
     capacityCount = Math.max(meanFinishedCount, capacityCount * CAPACITY_DECAY_PER_PERIOD);
-    if (waitingCount > 0
-        && Math.max(finishedCount, lastFinishedCount) < STALL_SHARE * peakFinishedCount) {
-      // mutation flow-backlog-after-stall: delete statement
-      stallPeriodNumber = periodNumber;
-    }
-    double growthPeriods = (waitingCount - lastWaitingCount) / peakFinishedCount;
-    // mutation flow-lost-capacity: replace `capacityCount - finishedCount` with `0`
-    double excessPeriods =
-        growthPeriods - Math.max(0, capacityCount - finishedCount) / peakFinishedCount;
-    boolean followsStall = periodNumber - stallPeriodNumber < BACKLOG_PERIOD_COUNT;
-    boolean isSaturated =
-        congested && !followsStall && finishedCount >= STALL_SHARE * peakFinishedCount;
-    if (growthPeriods < 0 || isSaturated) {
-      delayPeriods = waitingCount == 0 ? 0 : Math.max(0, delayPeriods + growthPeriods);
-    }
-    if (isSaturated
-        && growthPeriods > 0
-        && delayPeriods > MIN_DELAY_PERIODS
-        && !canWaitOutBacklog(Math.min(excessPeriods, lastExcessPeriods))) {
-      delayPeriods = 0;
-      recordRefusal();
+    if (excess > 0) {
+      double endExcess = Math.min(MAX_END_EXCESS, END_SHARE * excess);
+      // mutation flow-overload-end: replace `endExcess * meanFinishedCount` with `1`
+      if (meanRefusedCount <= endExcess * meanFinishedCount || (!congested && refusedCount == 0)) {
+        excess = 0;
+      }
+    } else if (consecutiveCongestedCount >= MIN_CONGESTED_PERIOD_COUNT
+        && meanUnservedCount > 0
+        && (isMissingDeadlines() || willMissDeadlines(waitingCount))) {
+      excess = Math.max(MIN_EXCESS, meanUnservedCount / Math.max(1, capacityCount));
+      meanRefusedCount = Math.max(meanRefusedCount, meanUnservedCount);
     }
     lastWaitingCount = waitingCount;
-    lastFinishedCount = finishedCount;
-    lastExcessPeriods = excessPeriods;
     congested = false;
-    maxWaitNanos = 0;
+    refusedCount = 0;
+    longestWaitNanos = 0;
+    permittedWaitNanos = 0;
   }
 
-  private boolean canWaitOutBacklog(double excessPeriods) {
-    double projectedPeriods = delayPeriods + HORIZON_PERIOD_COUNT * Math.max(0, excessPeriods);
-    return periodNumber - refusalPeriodNumber >= RELAPSE_PERIOD_COUNT
-        && projectedPeriods * CreditQueue.PERIOD_NANOS < MAX_WAIT_SHARE * maxWaitNanos;
+  /** The refusal of a request with a short timeout does not count beside longer ones. */
+  private boolean isMissingDeadlines() {
+    return refusedCount > 0 && 2 * longestWaitNanos >= permittedWaitNanos;
+  }
+
+  /**
+   * Lost capacity is not projected, since placement soon restores most of it. Nor is a backlog that
+   * has not waited here, such as one that clients have moved after a failover.
+   */
+  private boolean willMissDeadlines(int waitingCount) {
+    // mutation flow-cold-loop: replace condition with `false`
+    if (totalCongestedCount < COLD_PERIOD_COUNT) {
+      return false;
+    }
+    // mutation flow-lost-capacity: replace `capacityCount - meanFinishedCount` with `0`
+    double excessCount = meanUnservedCount - (capacityCount - meanFinishedCount);
+    double projectedCount = waitingCount + HORIZON_PERIOD_COUNT * Math.max(0, excessCount);
+    // mutation flow-backlog-after-stall: replace `4 * longestWaitNanos` with `Long.MAX_VALUE`
+    return 4 * longestWaitNanos > permittedWaitNanos
+        && projectedCount * CreditQueue.PERIOD_NANOS > capacityCount * permittedWaitNanos;
+  }
+
+  private static double smoothCount(double meanCount, int count) {
+    return meanCount + (count - meanCount) / SMOOTHING_PERIOD_COUNT;
   }
 }

@@ -101,8 +101,6 @@ public final class ShardRpcClient {
   private final long probeCallId;
   private long tickCount;
   private boolean hasExcessCalls;
-  private boolean hasLed;
-  private long firstLeadershipNanos;
 
   public ShardRpcClient(ProtocolContext context, Messenger messenger) {
     this.context = context;
@@ -229,16 +227,6 @@ public final class ShardRpcClient {
   /** Returns whether any shard had excess calls at the last tick. */
   public boolean hasExcessCalls() {
     return hasExcessCalls;
-  }
-
-  /** Returns for how long this loop has known the leader of shard. */
-  public long getLeaderAgeNanos(int shard) {
-    return context.getNowNanos() - getRoute(shard).leaderNanos;
-  }
-
-  /** Returns whether this node got its first leadership within the last durationNanos. */
-  public boolean hasStartedToLead(long durationNanos) {
-    return hasLed && !context.hasPassed(firstLeadershipNanos + durationNanos);
   }
 
   /** Requests a reply from the leader of shard, unless one is recent or a call is pending. */
@@ -421,10 +409,6 @@ public final class ShardRpcClient {
     boolean changed = leaderId != route.leaderId || (term != route.term && route.term != 0);
     if (changed) {
       route.leaderNanos = context.getNowNanos();
-    }
-    if (!hasLed && leaderId == context.environment.getNodeId()) {
-      hasLed = true;
-      firstLeadershipNanos = route.leaderNanos;
     }
     route.leaderId = leaderId;
     route.term = term;

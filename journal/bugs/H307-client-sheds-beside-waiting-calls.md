@@ -1,4 +1,4 @@
-# H307: The Java client sheds healthy requests beside calls that wait (open)
+# H307: The Java client sheds healthy requests beside calls that wait
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `OverloadWindow` counts a node's outstanding calls, also the watches and those that wait for a dead shard. They fill the window, so few or no calls are sent whose success would widen it.
 
-**Open.** No fix was tried. **Test.** `WaitingCallSheddingTest`, an expected failure. It shows the case of watches, not that of commits.
+**Fix.** A window [ends 1 s after the last refusal](../late-shedding.md), whatever is outstanding. The tester's runs were not repeated.
+
+**Test.** `WaitingCallSheddingTest`. It shows the case of watches, not that of commits.

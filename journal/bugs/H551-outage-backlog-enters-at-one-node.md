@@ -1,6 +1,6 @@
 # H551: After a power cut, the clients' whole backlog entered at one node
 
-**Found by** `OverloadTest#clearsTheBacklogOfAPowerCutOnColdNodes`, in which 53 saves failed. **Fixed in the Java client.**
+**Found by** `OverloadTest#clearsTheBacklogOfAPowerCutOnColdNodes`, in which 53 saves failed. **The fix below is removed again,** since [real power cuts](../power-cut.md#the-clients-backlog) showed no gain. The test passes without it, because [credits now follow the wait](../late-shedding.md#credits-that-follow-the-wait).
 
 **Cause,** from a trace of each loop's admission. A client holds its calls while no node is available, and sent all of them to the first node that answered a probe. With seed 1, both clients chose the node that also leads two shards and the oracle. It queued 3,000 requests, and the others under 1,000 each. That node was congested, so every loop had the minimum of 32 credits for its shards, whatever its queue. Its queue hardly shrank for 5 s, and the oldest requests were refused. With seed 2, the two clients happened to choose different nodes.
 
@@ -17,4 +17,4 @@
 
 **Cost.** A held call leaves up to one round trip and one tick of 25 ms after its shard serves again. The TypeScript client is unchanged, and was not measured.
 
-**Tests.** That test, and `DispatcherTest#sendsTheBacklogOfAnOutageOnlyToTheLeaderOnceItServes` and `#sendsTheBacklogOfAnOutageInTimeAlthoughNoTrialIsAnswered`.
+**Tests.** That test. The gate's two cases in `DispatcherTest` went with it.

@@ -1,6 +1,6 @@
 # P28: two simulated load tests miss their limits in many seeds
 
-The leader placement is fixed, and the closed loop's throughput is open. No request fails in either.
+Both are fixed. No request fails in either.
 
 **Found by** the fixer of [H85](H85-move-does-not-fit.md), a model, whose longer heartbeats made both fail. It first omitted the new field for the simulation's disks, so that they passed.
 A second reader, a model, rejected that as the choice of a passing seed, and it is undone. All counts below are for cluster seeds 1 to 20.
@@ -13,9 +13,9 @@ A second reader, a model, rejected that as the choice of a passing seed, and it 
 
 **Test.** `LoadPlacementTest#movesOtherLeadersAwayFromASaturatedNodeThatSharesItsCore` has its original assertions again. They failed in 9 seeds before the fix, and in none after it.
 
-## A closed loop stays below the goodput (open)
+## A closed loop stays below the goodput (fixed later)
 
-In `OverloadTest#keepsItsGoodputAtThreeTimesItsCapacityAndRecovers`, the goodput must be 0.95 to 1.1 times the throughput of a closed loop. The upper limit is still a tolerated failure.
+In `OverloadTest#keepsItsGoodputAtThreeTimesItsCapacityAndRecovers`, the goodput must be 0.95 to 1.1 times the throughput of a closed loop. The upper limit was a tolerated failure.
 
 **Cause,** from traces of two seeds. The oracle's node reports the highest load, and an entry's own load lowers all its credits, so they fall to the minimum.
 Up to 860 of the 1,024 requests then collect on that node. Its load stays near or above 100% while the others' falls to 50%, probably because their shorter turns send it more frames.
@@ -35,3 +35,5 @@ Credits rise and fall by a factor, so nothing equalizes those of different entri
 
 None is in the product. The last is the most promising, but it also delays Raft's messages by up to 24 ms. It needs measurements on real machines,
 where [a version that passed the simulation](../flow-control.md#what-went-wrong-on-the-way) once collapsed.
+
+**Fix.** [Credits follow the wait](../late-shedding.md#credits-that-follow-the-wait). The closed loop rose from about 1,500 to 1,940 saves/s, and the test has both limits again.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param endpoints HOST:PORT of one or more nodes; the others are discovered
  * @param timeout the deadline of one request, resends included (10 s)
  * @param runTimeout how long {@code run} keeps starting reruns after conflicts (30 s)
- * @param maxOutstandingRequests further requests are refused with OVERLOADED (100,000)
+ * @param maxOutstandingRequests further requests are refused with OVERLOADED (400,000)
  * @param maxOutstandingBytes the same bound on the encoded size of requests (256 MiB)
  * @param interceptor sees every logical request
  * @param credentials for TLS and authentication (none)
@@ -66,7 +66,7 @@ public record ClientOptions(
         endpoints,
         Duration.ofSeconds(10),
         Duration.ofSeconds(30),
-        100_000,
+        400_000,
         256L << 20,
         (request, next) -> next.apply(request),
         Credentials.NONE,

@@ -695,6 +695,34 @@ class DispatcherTest {
     assertThat(observed).extracting(Response::getOutcome).containsExactly(COMMITTED.getOutcome());
   }
 
+  @Test
+  void holdsTheRequestsOfAThreeSecondStallAtThePeak() {
+    var client = cluster.createConnectedClient();
+    // 40,000 saves a second, each with two reads.
+    int requestCount = 3 * 120_000;
+    var reads = new ArrayList<CompletableFuture<?>>();
+    for (int index = 0; index < requestCount; index++) {
+      reads.add(client.read(List.of(FakeCluster.NOTE)));
+    }
+
+    assertThat(reads.stream().filter(CompletableFuture::isDone).count()).isZero();
+  }
+
+  @Test
+  void sendsTheWholeFirstBurstOnceItIsBound() {
+    cluster.silentEndpoints.add("n:1");
+    cluster.handler = request -> null;
+    var client = cluster.createClient(ClientOptions.create(List.of("n:1", "n:0")));
+    for (int index = 0; index < 100; index++) {
+      var unused = client.commit(ID, STEPS);
+    }
+    for (int millis = 0; millis < 5_000 && cluster.sends.isEmpty(); millis++) {
+      cluster.advanceMillis(1);
+    }
+
+    assertThat(cluster.sends).hasSize(100);
+  }
+
   private long countFailures(CedartxClient client, int commitCount) {
     var commits = new ArrayList<CompletableFuture<Outcome>>();
     for (int index = 0; index < commitCount; index++) {

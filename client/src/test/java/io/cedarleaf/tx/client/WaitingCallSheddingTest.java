@@ -7,7 +7,6 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +29,7 @@ class WaitingCallSheddingTest {
 
     assertThat(read).isDone();
     String failure = read.handle((result, error) -> error == null ? "" : error.toString()).join();
-    KnownBug.expectFailure("H307", "sheds load", () -> assertThat(failure).isEmpty());
+    assertThat(failure).isEmpty();
   }
 
   private void startWatches(int watchCount) {

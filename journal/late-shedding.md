@@ -62,6 +62,7 @@ The 1.3 s were chosen between two values that each missed one of the test's limi
 ## Costs
 
 - A true overload is refused later: after about 3 s instead of 1 s at three times the capacity, and after 8 s in a process that has never been congested. Until then, requests wait.
+- Refusing a large backlog takes loop time, and leaders may move meanwhile. In a cluster that had never been congested, three times the capacity left 15 s of backlog, and the goodput then fell to 30 to 70% for 3 to 9 s, in four seeds. Two changes to the client gained nothing clear there: a refused call leaves the window, and a commit in doubt waits longer. In the test's warm cluster, one of eight seeds had such a dip, after a move, and a ratio of 0.92.
 - While a loop has a backlog, its turns take up to 60 ms, also for the requests of other shards.
 - A lasting overload of 10% reaches a wait of nearly 8 s before the first refusal, where it was 5 s.
 

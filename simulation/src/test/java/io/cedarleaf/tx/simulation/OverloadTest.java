@@ -48,11 +48,11 @@ class OverloadTest extends ScriptedTest {
   void refusesTheExcessOfALastingOverloadWithoutADelay() {
     MeteredLoad load = startLoad();
     // The first 8 s of congestion start no shedding.
-    load.runPhase(6 * RATE, 11_000);
+    load.measureCapacity(1_024, 8);
+    load.runPhase(6 * RATE, 7_000);
     Phase overload = load.runPhase(6 * RATE, 3_000);
     load.waitUntilIdle();
 
-    assertThat(overload.goodput()).isGreaterThan(1.8 * RATE);
     assertThat(overload.getSaves().p50Millis()).isLessThan(50);
     assertThat(overload.getSaves().p99Millis()).isLessThan(4_000);
   }

@@ -66,6 +66,28 @@ class RepairUnderLoadTest extends ScriptedTest {
     assertThat(getEventCount("snapshot_chunk_read")).isLessThan(SHARD_COUNT * VALUES_PER_SHARD);
   }
 
+  @Test
+  @DetectsMutation(
+      name = "placement-snapshot-ends",
+      rule = "An overloaded loop moves other shards than the one whose snapshot is running.")
+  void keepsTheShardOfARunningSnapshotOnAnOverloadedLoop() {
+    MeteredLoad load = restartNodeUnderLoad();
+    while (getEventCount("snapshot_throttled") == 0) {
+      load.runPhase(SAVE_RATE, 200);
+    }
+    long failedCount = getEventCount("snapshot_send_failed");
+    long balancedCount = getEventCount("leader_balanced");
+    LoadPlacementTest.shareCore(cluster, cluster.getNode(0));
+
+    load.runPhase(SAVE_RATE / 4, 4_000);
+    load.setCpuCostFactor(0);
+    load.waitUntilIdle();
+
+    assertThat(getEventCount("slowness_detected")).isZero();
+    assertThat(getEventCount("leader_balanced")).isGreaterThan(balancedCount);
+    assertThat(getEventCount("snapshot_send_failed")).isEqualTo(failedCount);
+  }
+
   private MeteredLoad restartNodeUnderLoad() {
     startCluster(3, SHARD_COUNT);
     // The node flushes these rows, so it accepts only verified snapshots.

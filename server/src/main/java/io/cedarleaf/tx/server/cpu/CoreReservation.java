@@ -100,7 +100,9 @@ public final class CoreReservation implements Closeable {
     usageListener.accept(times.computeUsage(cores.cardinality()));
     double elapsedNanos = (double) times.totalNanos() / cores.cardinality();
     double loopWaitShare = pinner == null ? 0 : pinner.pollLoopWaitNanos() / elapsedNanos;
-    return policy.recordSample(times, hasOwnMachine, loopWaitShare)
+    boolean mayShareCores =
+        hasOwnMachine && ReservationPolicy.leavesCoresForOthers(loopCount, cores.cardinality());
+    return policy.recordSample(times, mayShareCores, loopWaitShare)
         && isWarm.getAsBoolean()
         && cores.cardinality() > loopCount
         // With a CPU quota, the JVM counts fewer.

@@ -22,6 +22,8 @@ final class ReservationPolicy {
    */
   private static final double MAX_LOOP_WAIT_SHARE = 0.4;
 
+  private static final int MIN_SHARED_CORE_COUNT = 3;
+
   private final boolean hasDedicatedCores;
   private int permittingSampleCount;
   private int backoffSampleCount;
@@ -45,6 +47,14 @@ final class ReservationPolicy {
             .noneMatch(
                 peer ->
                     peer.getMachineId().equals(self.getMachineId()) || getHost(peer).equals(host));
+  }
+
+  /**
+   * Returns whether the cores without a loop suffice for the other threads and another process.
+   * With two of four, the idle class starves, and drains stall. See journal/background-pacing.md.
+   */
+  static boolean leavesCoresForOthers(int loopCount, int coreCount) {
+    return coreCount - loopCount >= MIN_SHARED_CORE_COUNT;
   }
 
   /**

@@ -35,6 +35,14 @@ class ReservationPolicyTest {
   }
 
   @Test
+  void needsThreeCoresWithoutALoopBesideOtherProcesses() {
+    assertThat(ReservationPolicy.leavesCoresForOthers(/* loopCount= */ 1, /* coreCount= */ 4))
+        .isTrue();
+    assertThat(ReservationPolicy.leavesCoresForOthers(/* loopCount= */ 2, /* coreCount= */ 4))
+        .isFalse();
+  }
+
+  @Test
   void releasesAContendedCoreAndRetriesAfterTheBackoff() {
     recordSample(/* loopWaitShare= */ 0);
     assertThat(recordSample(/* loopWaitShare= */ 0.3)).isTrue();

@@ -381,8 +381,15 @@ public final class LeaderBalancer implements LoopComponent {
     // mutation membership-balancer-snapshot-receiver: replace
     // `!hasLaggingSnapshotReceiver(replica)` with `true`
     return (last == null || context.getNowNanos() - last.startNanos() >= last.backoffNanos())
-        && (isOverloaded(replica)
+        && ((isOverloaded(replica) && !hasCheaperRelief(replica))
             || (!snapshotSender.isSending(replica) && !hasLaggingSnapshotReceiver(replica)));
+  }
+
+  /** A move discards a running snapshot, so a repair under a lasting overload would never end. */
+  private boolean hasCheaperRelief(ReplicaDriver replica) {
+    // mutation placement-snapshot-ends: replace statement with `return false;`
+    return snapshotSender.isSending(replica)
+        && listLeaders().stream().anyMatch(each -> each != replica && !isOracle(each));
   }
 
   /** Only the sender of a snapshot keeps the later entries, so a successor would repeat it. */

@@ -8,7 +8,7 @@ import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import org.junit.jupiter.api.Test;
 
 class BackgroundPacerTest {
-  private static final long WRITE_RATE = 20 << 20;
+  private static final int WRITE_RATE = 20 << 20;
 
   private final BackgroundPacer pacer = new BackgroundPacer(new SharedRate());
   private long nowNanos;
@@ -43,7 +43,7 @@ class BackgroundPacerTest {
   }
 
   /** Returns the delay after a read of one second of writes. */
-  private long measureDelayMillis(long lagMillis, long writeRate) {
+  private long measureDelayMillis(long lagMillis, int writeRate) {
     for (int count = 0; count < 500; count++) {
       nowNanos += TickTimer.TICK_NANOS;
       pacer.recordTick(MILLISECONDS.toNanos(lagMillis), writeRate, diskSeconds);

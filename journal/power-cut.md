@@ -63,3 +63,17 @@ H551's gate does not even lower the refusals. The full gate cuts them tenfold, a
 ## A lower priority for the compiler
 
 Six servers with a backup, cuts 45 s apart. Failed saves after 20 s, in the order of the cuts: 32,984 by default, 0 with the optimizing compiler at nice 10, and 17,939 with the disk's threads too. Four cuts later, 138,288 by default and 109,484 with the compiler at nice 10. The drift is larger than the difference, so it was not built.
+
+## Reserved cores
+
+Six servers with a backup, nine cuts 60 s apart in a shuffled order, with the late shedding and the placement of 5fb0d241. Each cell lists three cuts, the earliest first.
+
+| | 90% after, s | Last failure, s | Failed after 20 s | Leaders moved in 37 s |
+|---|---|---|---|---|
+| Cores reserved | 21, 50, 44 | 15, 55, 37 | 0; 135,448; 64,370 | 62, 55, 57 |
+| The same, with inlining at most 7 deep | 45, 42, 44 | 47, 45, 46 | 71,509; 47,578; 86,637 | 64, 62, 60 |
+| **No cores reserved** | 25, 23, 27 | 19, 25, 39 | 0; 7,667; 14,038 | 27, 30, 23 |
+
+The depth of inlining makes no difference. The reservation does: [H763](bugs/H763-reserved-cores-starve-the-compiler.md). The last row switched it off by telling the JVM of five processors, which also raises the frame budget by a quarter.
+
+Even that row has more moves than its 24 shards, where the earlier placement made 6 to 8. Each new leader starts with loads from the store. Whether those moves help or harm was not measured.

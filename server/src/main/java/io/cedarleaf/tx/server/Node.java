@@ -70,6 +70,7 @@ public final class Node implements Closeable {
   private @Nullable LoopGroup loops;
   private @Nullable MapStore mapStore;
   private @Nullable NodeMonitor monitor;
+  private @Nullable WarmUp warmUp;
 
   private Node(
       NodeConfig config,
@@ -126,10 +127,18 @@ public final class Node implements Closeable {
             new CoreReservation(
                 loopGroup.getThreads().size(),
                 hasDedicatedCores,
-                loopGroup::isWarm,
+                this::isCodeCompiled,
                 loopGroup::setCoreUsage));
     requireNonNull(mapStore).addListener(map -> reservation.updateMap(map, loopGroup.getNodeId()));
     requireNonNull(monitor).registerReservationMetric(reservation::isActive);
+  }
+
+  /**
+   * Until this is true, the node reserves no core, since that would leave the compiler only idle
+   * time. See journal/power-cut.md.
+   */
+  public boolean isCodeCompiled() {
+    return requireNonNull(warmUp).isCodeCompiled();
   }
 
   /** Blocks until this node has stored a map in which it is decommissioned. */
@@ -245,8 +254,9 @@ public final class Node implements Closeable {
       rollbackDetector.checkCounting("--trust-disk-after");
       loopGroup.getThreads().forEach(t -> t.runOnLoop(l -> l.enableAutomaticTrust(trustDelay)));
     }
-    resources.register(
-        new WarmUp(config.dataDirectory(), loopGroup, budget, loopOptions, warmUpDuration));
+    warmUp =
+        resources.register(
+            new WarmUp(config.dataDirectory(), loopGroup, budget, loopOptions, warmUpDuration));
     // Resources close in reverse order. No connection may move to a loop that has stopped.
     resources.register(peerServer::close);
     peerServer.acceptFrames(loopGroup.getThreads());

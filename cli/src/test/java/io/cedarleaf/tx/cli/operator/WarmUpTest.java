@@ -54,6 +54,9 @@ class WarmUpTest {
     Conditions.waitUntil("the node is ready", Duration.ofMinutes(2), () -> isReady());
 
     assertThat(directory.resolve("warm-up")).doesNotExist();
+    // Shorter than the time that follows a warm-up which real load has ended.
+    Conditions.waitUntil(
+        "the node may reserve cores", Duration.ofSeconds(30), node::isCodeCompiled);
     assertThat(client.read(List.of(COUNTER)).join().getRecords(0).getKind())
         .isEqualTo(RecordKind.ABSENT);
   }
@@ -79,6 +82,7 @@ class WarmUpTest {
       Stream.generate(this::addToCounter).limit(2_000).toList().forEach(CompletableFuture::join);
     }
 
+    assertThat(node.isCodeCompiled()).as("the node may reserve cores").isFalse();
     assertThat(client.read(List.of(COUNTER)).join().getRecords(0).getCounter()).isEqualTo(addCount);
   }
 

@@ -55,6 +55,9 @@ public final class WarmUp implements Closeable {
 
   private static final Duration DISCONNECTED_DURATION = Duration.ofMillis(600);
 
+  /** For about this long, real load keeps the compiler busy in a process without a warm-up. */
+  private static final Duration COMPILATION_DURATION = Duration.ofSeconds(60);
+
   private final Path dataDirectory;
   private final LoopGroup realLoops;
   private final NodeMemoryBudget realBudget;
@@ -64,6 +67,7 @@ public final class WarmUp implements Closeable {
       Math.min(Runtime.getRuntime().availableProcessors(), MAX_REQUESTS_PER_STEP);
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private volatile boolean stopRequested;
+  private volatile long compiledNanos;
   private long startNanos;
   private long lastPollNanos = System.nanoTime();
   private int loadedPollCount;
@@ -82,6 +86,11 @@ public final class WarmUp implements Closeable {
     this.duration = duration;
     realLoops.setWarm(duration.isZero());
     Thread.ofPlatform().daemon().name("warm-up").start(this::runWarmUp);
+  }
+
+  /** Returns whether the warm-up has run to its end, or real load has had time to replace it. */
+  public boolean isCodeCompiled() {
+    return completion.isDone() && System.nanoTime() - compiledNanos >= 0;
   }
 
   /** Ends the warm-up early, and waits until its files are deleted. */
@@ -107,6 +116,7 @@ public final class WarmUp implements Closeable {
     } catch (IOException | ExecutionException | InterruptedException e) {
       logger.warn("The warm-up failed, so this node will be slow under its first load", e);
     } finally {
+      compiledNanos = System.nanoTime() + (stopRequested ? COMPILATION_DURATION.toNanos() : 0);
       realLoops.setWarm(true);
       completion.complete(null);
     }

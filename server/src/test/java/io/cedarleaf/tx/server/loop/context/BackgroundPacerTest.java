@@ -46,7 +46,7 @@ class BackgroundPacerTest {
   private long measureDelayMillis(long lagMillis, int writeRate) {
     for (int count = 0; count < 500; count++) {
       nowNanos += TickTimer.TICK_NANOS;
-      pacer.recordTick(MILLISECONDS.toNanos(lagMillis), writeRate, diskSeconds);
+      pacer.recordTick(MILLISECONDS.toNanos(lagMillis), (double) writeRate, diskSeconds);
     }
     return (pacer.addWork(WRITE_RATE, nowNanos) - nowNanos) / 1_000_000;
   }

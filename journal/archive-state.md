@@ -11,7 +11,7 @@ A write depends on files that the target must have at that moment, and everythin
 | Step | Evidence |
 |---|---|
 | Any write to an archive | `archive.json` names this cluster and feed |
-| A change file, and so an acknowledgment | Its predecessor exists too |
+| A change file, and so an acknowledgment | Its predecessor exists too. [Several are written at once](backup-at-the-peak.md#the-design), and published in order |
 | A file of a full backup | The backup's claim exists |
 | The success of a full backup | One listing has the claim, the manifest and every page file |
 | The metrics, the next full backup and the pruning | The latest listing, and the files published since |

@@ -4,8 +4,10 @@ Open.
 
 **Symptom.** At 40,000 saves/s on three 6-core nodes, 18,167 saves failed late in a full backup of 72 s. None failed with 7 cores, on a quieter host. Each is [one run](../change-feed.md#at-the-peak-rate).
 
-**Probable cause.** The backup's pages are loaded by the store's background threads, which also flush. Pages wait while a loop is congested, but not while those threads are.
+On 15 four-core machines at 40,000 saves/s, no save failed in ten partial full backups. On three such machines at up to 21,000 saves/s, a full backup raised the commit p99 by a factor of 1.3 to 3.8, and at their capacity 114,624 saves failed during one of two.
 
-**Proposed fix.** Delay pages by the store's backlog too.
+**Cause.** A page takes the background threads about 40 ms per MB, and they compete with the loops for cores. Pages wait only once a loop is congested.
+
+**Tried.** Shards of different leaders are now copied at once, which helps large clusters. Refusing pages while the store's drain is behind gained nothing, and was reverted. [The runs](../backup-at-the-peak.md#the-full-backup) had no reserved cores, unlike the first symptom, so they do not rule that cause out there.
 
 **Test.** None. Only `tools/benchmark/feeds --ram-disk` shows it, since it needs nodes whose cores are all busy.

@@ -6,6 +6,8 @@ Open.
 
 **Cause.** The pages of a feed, and so of the continuous backup, yield to commits. Nothing slows the commits when the archive falls behind.
 
+At 40,000 saves/s on 15 machines, which is no overload, the standby was 7 to 9 s behind as well. That part is [fixed](../backup-at-the-peak.md): its median lag is 1.7 s. An overloaded primary was not measured again. Its loops now give pages [at least 2 MB/s each](../../docs/flow-control.md#pages-of-feeds-and-backups), which is less than they write.
+
 **Options.** A limit on the lag that refuses saves would bound the loss, but a dead backup must fail no save. A share of each loop that is reserved for pages would lower the capacity. Neither was built.
 
 **Test.** None. Only `tools/benchmark/feeds --standby` on a busy machine showed it.

@@ -123,7 +123,9 @@ final class SuccessorSelector {
 
   /** Returns by how much the group of replica would take nodeId beyond its slow start's limit. */
   private double getExcessCost(ReplicaDriver replica, int nodeId) {
-    if (!isInSlowStart(replica, nodeId) || isFirstGroup(replica, nodeId)) {
+    if (!isInSlowStart(replica, nodeId)
+        || isFirstGroup(replica, nodeId)
+        || estimator.getCost(replica) == 0) {
       return 0;
     }
     double totalCost = estimator.sumLeaderCosts(nodeId) + estimator.getCost(replica);

@@ -1,6 +1,65 @@
 # Choosing a leader's successor
 
+## Problem
+
+Two bugs had one root: a loop's reported load did not say what a leader would cost there.
+
+- [H215](bugs/H215-starved-host-overloads-its-neighbours.md): on sixty machines, one or two starved nodes made all refusals, and never counted as slow.
+- [H330](bugs/H330-rolling-restart-fails-saves-at-the-peak.md): a drain gave the hot shard to the process that had just restarted, because it looked idle.
+
+Four places chose a successor, and only one of them looked at loads or at suspect replicas. All now pass `SuccessorSelector`; Raft asks it through `SuccessorChooser`.
+[leader-placement.md](../docs/leader-placement.md) has the resulting rules.
+
 ## Questions for real machines
 
 1. Three two-core machines at 60% of their capacity: does a rolling restart, or 16 busy loops on one of them, fail saves, before and after? The simulation only models a cold process.
 2. Fifteen four-core machines at 40,000 saves/s, with a continuous backup: does a rolling restart of all nodes fail saves?
+
+## Starved leaders
+
+Four rules each kept a starved leader in place.
+
+| Rule | Why it failed | Now |
+|---|---|---|
+| Load is utilization plus lag | A loop that waits for a core is saturated at a utilization of 0.55. With a lag of 0.6 that made 1.15, under every threshold | A late timer counts as busy time: that loop has 1.6 |
+| Steal is compared with the upper median of the peers | In a triple, that is the worse of two | The CPU share is compared with each peer |
+| A loop keeps its most expensive shard, unless it runs for under half of the time | On sixty machines that is its only shard, and the refusing loops ran for 55 to 64% | Only a hot shard stays, and not on a starved loop. Call rates in the reports tell which is hot |
+| A target's load plus the cost must stay under 1.2 | One shard of three costs 0.6 to 0.8, so no target qualified | An overloaded or starved loop compares the two tick intervals |
+
+| Option | Assessment |
+|---|---|
+| Call a node slow beside its best peer | Not built. Two of three could then fail `/readyz`, and each drain of their peers would be refused |
+| Read each thread's wait for a core from `schedstat` | Not built. Most of that wait is the node's own tunnel and compaction, so it follows the leaders |
+| Move replicas off a starved host | Not built. Steal changes within a minute, and a move takes longer |
+| **Compare pairs in the balancer** | Chosen. It needs no new state of a node |
+
+`StarvedLeaderTest` has one triple with one shard for each node. These are single deterministic runs, with early versions of the change.
+
+| Case | Before: failed saves; p99 at the end | After |
+|---|---|---|
+| 70% of the capacity. The viral counter's host withholds 40%, and a second one 21% | 819; 427 ms | 0; 123 ms |
+| The same at 2% of the capacity | 0; 45 ms | 0; 34 ms |
+| 65%, offered at once to a node with half the speed and no steal | 1,626 | 662 after three rounds of 1 s, and 391 after one. None if the load precedes the fault |
+
+Wrong guesses:
+
+- **Adding a cost to a load above 1.** Loads end at 2, so 1.2 + 0.7 exceeded the 1.89 of a loop whose ticks were nine times too far apart. The first version moved nothing.
+- **A saturated loop shows its share at once.** With a fall within 0.5 s, a flush beside a compaction made healthy two-core nodes hand over all their 11 and 21 leaders in turn. Only steal time now acts that fast.
+- **A congested loop should move after one round.** It then gave a leader to a node whose disk had just become slow, because that node's load had dipped. It waits for two.
+
+## Slow start
+
+The former slow start counted leaders, was kept by the observers, and applied only to balancing. A process now reports its own progress, and the limit is in cost.
+
+| Version | What happened |
+|---|---|
+| Time as a follower counts half | In the simulation, the first round gave a restarted node 13 of 25 leaders. The clock now starts with the first leader |
+| A fixed 40 s | On two cores, the compiler still took 0.2 to 0.3 of a core after 80 s, and the node was saturated with 5 of 60 leaders. Saturated time now counts a third |
+| The target's current load | A cold loop alternates between 0.5 and 1.7, and got 11 leaders in one dip. Reports have at least the mean of 3 s, and costs count up to fourfold |
+| Backoff ranks last | A drain gave 60 of 61 groups to one node. Backoff now adds 0.4 |
+| A drain uses any target with room | The second drain put a whole triple's leaders on the one warm node, whose loops showed 0.6 to 1.6 while it refused 5,600 requests a second. A drain now waits for the slow start's end |
+| A cold loop sheds load like any other | One shard saturates a new process for about 10 s. It gave that back after 2 s, its compiler went idle, and this repeated up to five times. It now keeps its only leader |
+
+In `RollingRestartTest`, a process's work as a leader takes four times as long at first, and is normal after 25 s as a leader. The former code fails 4,779 requests there, and this one none.
+
+## Real machines

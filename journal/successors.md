@@ -63,3 +63,22 @@ The former slow start counted leaders, was kept by the observers, and applied on
 In `RollingRestartTest`, a process's work as a leader takes four times as long at first, and is normal after 25 s as a leader. The former code fails 4,779 requests there, and this one none.
 
 ## Real machines
+
+The network is a tunnel on the machines' own cores, and processors differ by up to a factor of two. **Each row is one run,** and every completed run verified.
+
+### Three machines with two cores
+
+Each ran `cedarleaf` at 60% of its own closed-loop capacity, which was 8,500 to 11,200 saves/s. All nodes were restarted in turn, each as soon as the previous one was ready.
+
+| Build | Machines | Failed saves: 16 busy loops for 30 s | Rolling restart | |
+|---|---|---:|---:|---|
+| Before | A | 0 | 71,409 | All from the third drain on. The starved node already led nothing, since its host had steal |
+| First version | B | 0 | 185,994 | `node drain` ran on the node, and took half of its cores |
+| Lag as busy time | B | 0 | 39,212 | All after the third drain |
+| The same | A | 0 | 47,751 | One host withheld 0.7 of its 2 cores throughout |
+| Projected costs, saturated time | B | Not run | 95,486 | Most after the third drain, which ended at its limit of 105 s |
+| The drain waits | B | Not run | 20,783 | During the third drain, which took 94 s |
+
+**The rolling restart misses its goal there, and these runs show no gain beyond their noise.** In set B, the third machine led 58 groups at a load of 1.1, while the first, still warm, had 1.0 with 18.
+So the two that remain during the third restart hardly have 60% of the capacity even when warm. For over a minute they also spend 0.2 to 0.45 of a core on the compiler, and 0.15 on filling the record index.
+The busy loops failed no save before or after, so the 35,164 failures of a tester's local run were not reproduced.

@@ -82,8 +82,8 @@ class LoadPlacementTest {
 
   @Test
   @DetectsMutation(
-      name = "placement-slow-start-limit",
-      rule = "A transfer that can wait does not exceed the limit of its target's slow start.")
+      name = "placement-slow-start",
+      rule = "A process in slow start gets its leaders in small steps.")
   void givesARestartedNodeItsLeadersInSmallStepsAndNotTheOracle() {
     setCostFactors(1.5 * COST_FACTOR);
     SimulatedNode node = cluster.getNode(cluster.waitForLeader(SHARD_COUNT));

@@ -37,9 +37,6 @@ class StarvedLeaderTest extends ScriptedTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "placement-starved-loop",
-      rule = "A loop that gets far less CPU time than a peer hands over even its only shard.")
   void movesTheOnlyShardBeforeItsLeaderRefusesRequests() {
     int saveRate = (int) (0.7 * capacity);
     load.runPhase(saveRate, 2_000);
@@ -68,6 +65,10 @@ class StarvedLeaderTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "placement-starved-loop",
+      rule =
+          "A loop that gets far less CPU time than a peer hands over its leaders before it is overloaded.")
   void movesAllLeadersAtALightLoadAndThenRests() {
     int saveRate = (int) (0.02 * capacity);
     stealCpu(0.4);

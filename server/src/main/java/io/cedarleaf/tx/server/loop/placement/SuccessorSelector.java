@@ -55,8 +55,6 @@ final class SuccessorSelector {
         .filter(replica.getRaft()::canTransferLeadership)
         .filter(filter::test)
         .filter(id -> replica.getComparison().permitsSuccessor(id, getAcceptingNanos(replica, id)))
-        // mutation placement-slow-start-limit: replace `getExcessCost(replica, id) == 0` with
-        // `true`
         .filter(id -> urgency != TransferUrgency.PLANNED || getExcessCost(replica, id) == 0)
         .min(
             Comparator.comparing((Integer id) -> getAcceptingNanos(replica, id) < 0)
@@ -95,6 +93,7 @@ final class SuccessorSelector {
   }
 
   boolean isInSlowStart(ReplicaDriver replica, int nodeId) {
+    // mutation placement-slow-start: replace `LIGHT_TOTAL_COST` with `Double.MAX_VALUE`
     return Double.isFinite(getCostLimit(replica, nodeId))
         && estimator.sumCosts() > LIGHT_TOTAL_COST;
   }

@@ -86,6 +86,14 @@ Two changes were made by reading, and not measured by themselves. A loop loads t
 
 On the servers of row 2, `feed read --follow` kept up, at 0.43 / 1.9 s. It formats a page on several threads; with one, in row 1, it printed 29,000 saves/s. The TypeScript client read 27,000 and 19,000 saves/s with three quarters of its one core, and the commit p99 rose to 330 ms, probably because its three endpoints merged and formatted every page.
 
+### On one machine
+
+Three nodes took 2,500 saves/s for 90 s, with a pause of the consumer, a kill of one node and a pause of another, at a load average of about 90. The Java consumer's 222,115 saves equaled the cluster's counters and a seventh of its notes. Afterward, `feed read` and the TypeScript client returned the same IDs in the same order. 2,918 saves failed in that run, and no run without a consumer was made beside it.
+
+That check missed W790, which an independent tester, a model, found: the TypeScript consumer had not run during the faults, and its model test has no poll that outlasts the busy period.
+
+With a round trip of 60 ms between three idle nodes, `feed read` delivered notes of 60 KB at 128 MB/s in one run, against 2.7 MB/s with release 0.8.0.
+
 ## What stands in the way
 
 - **The p99 of 1 s was missed.** In row 4, three consecutive gaps of 0.3 to 0.4 s raised the lag to 1.3 s, while the mean page took 71 ms on its node. The cause was not found. Every page and poll waits for the slowest of 60 leaders, and the resolved timestamp for the slowest intent.

@@ -710,12 +710,15 @@ class DispatcherTest {
 
   @Test
   void sendsTheWholeFirstBurstOnceItIsBound() {
-    cluster.silentEndpoints.add("n:1");
+    cluster.silentEndpoints.addAll(List.of("n:0", "n:1"));
     cluster.handler = request -> null;
     var client = cluster.createClient(ClientOptions.create(List.of("n:1", "n:0")));
     for (int index = 0; index < 100; index++) {
       var unused = client.commit(ID, STEPS);
     }
+    // A tick precedes the first answer.
+    cluster.advanceMillis(100);
+    cluster.silentEndpoints.remove("n:0");
     for (int millis = 0; millis < 5_000 && cluster.sends.isEmpty(); millis++) {
       cluster.advanceMillis(1);
     }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop.context;
 
+import static io.cedarleaf.tx.transaction.runtime.ReplicatedLog.AMPLE_DISK_SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -17,9 +18,6 @@ public final class BackgroundPacer {
 
   /** With ample disk space. A repair ends under any overload. */
   private static final double MIN_SPEED = 0.5;
-
-  /** With less time than this until the disk is full, the lowest speed rises. */
-  private static final int SHORT_DISK_SECONDS = 30;
 
   /** Speed 1 for a node with few writes. */
   private static final double MIN_UNIT_BYTES_PER_SECOND = 8 << 20;
@@ -40,12 +38,12 @@ public final class BackgroundPacer {
    * Call it in each tick.
    *
    * @param writeBytesPerSecond that of the node's logs, or 0 on a loop without load
-   * @param diskSeconds the time until the disk is full
+   * @param diskSeconds the time until the disk is full, up to AMPLE_DISK_SECONDS
    */
   public void recordTick(long lagNanos, double writeBytesPerSecond, int diskSeconds) {
     // A snapshot retains space until it ends, and a collection frees it.
-    double minSpeed =
-        MIN_SPEED * SHORT_DISK_SECONDS / Math.clamp(diskSeconds, 1, SHORT_DISK_SECONDS);
+    double urgency = (double) AMPLE_DISK_SECONDS / Math.max(1, diskSeconds);
+    double minSpeed = MIN_SPEED * urgency * urgency;
     meanLagNanos += (lagNanos - meanLagNanos) / SMOOTHING_TICKS;
     unitBytesPerSecond = Math.max(MIN_UNIT_BYTES_PER_SECOND, writeBytesPerSecond);
     // mutation repair-yields: replace `writeBytesPerSecond == 0` with `true`

@@ -32,9 +32,9 @@ class BackgroundPacerTest {
 
   @Test
   void yieldsLessAsTheDiskFills() {
-    diskSeconds = 15;
+    diskSeconds = 30;
 
-    assertThat(measureDelayMillis(/* lagMillis= */ 500, WRITE_RATE)).isBetween(950L, 1_000L);
+    assertThat(measureDelayMillis(/* lagMillis= */ 500, WRITE_RATE)).isBetween(450L, 500L);
   }
 
   @Test

@@ -8,11 +8,11 @@ On 15 four-core servers at 40,000 saves/s, release 0.8.0 committed again 12 s af
 2. What does each of later shedding, more credits, a gate for the clients' backlog and a larger client limit gain?
 3. The loops wait for a core for longer than they run. Does a lower priority for the compiler help?
 4. Reserved cores put the compiler in the idle class, and inlining is deeper again. Does either lengthen the recovery?
-5. Does the final build meet the goal, through real power loss and with a verified load?
+5. Does the final build meet the goal, with a verified load?
 
 ## Method
 
-`cedarleaf --viral-rate 5000` with a preload. For questions 1 to 4, all nodes got SIGKILL, their files left the page cache, and they started 4 s later. One cluster had several such cuts in a row, each with other options, and those runs were not verified. Six servers with 24 shards at 16,000 saves/s have the same load each as fifteen. A script sampled each thread's time every second. Times count from the nodes' start, and "90%" means three such seconds in a row.
+`cedarleaf --viral-rate 5000` with a preload. In a *cut*, all nodes got SIGKILL, their files were synced and left the page cache, and they started 4 s later. So no unsynced write was lost, and clients saw their connections close. One cluster had several cuts in a row, and only the last run was verified. A backup began with the preload, so its full backup was empty, and its older files were truncated to save space. Six servers with 24 shards at 16,000 saves/s have the same load each as fifteen. A script sampled each thread's time every second. Times count from the nodes' start, and "90%" means three such seconds in a row.
 
 ## Where the time goes
 
@@ -56,7 +56,7 @@ Fifteen other servers with a backup, seven cuts 48 s apart, with an early form o
 | 6 | Full | The same | 1,000,000 outstanding | 15,000 | 24 s | 836,184 | 96,756 |
 | 7 | None | Also grow by a constant | Three nodes profiled | 170,000 | 33 s | 802,959 | 112,497 in 17 s |
 
-H551's gate does not even lower the refusals. The full gate cuts them tenfold, and I had expected that to save 2 to 3 s, but no other figure shows it. **Both are within the noise, so the client has none.** One run cannot exclude a small gain.
+H551's gate does not even lower the refusals. The full gate cuts them tenfold, and I had expected that to save 2 to 3 s, but no other figure shows it. **Both are within the noise, so the client has none.** The full gate was never on the main branch. One run cannot exclude a small gain.
 
 **Wrong guess:** that the viral counter's node is the bottleneck, because clients bypass slow entry nodes and send it all hot reads. The refusals came from whichever hosts were slow.
 
@@ -77,3 +77,27 @@ Six servers with a backup, nine cuts 60 s apart in a shuffled order, with the la
 The depth of inlining makes no difference. The reservation does: [H763](bugs/H763-reserved-cores-starve-the-compiler.md). The last row switched it off by telling the JVM of five processors, which also raises the frame budget by a quarter.
 
 Even that row has more moves than its 24 shards, where the earlier placement made 6 to 8. Each new leader starts with loads from the store. Whether those moves help or harm was not measured.
+
+## The result
+
+Fifteen servers at 40,000 saves/s with a continuous backup, at 4fba2deb. One run had three cuts, 65 s apart. Its 6.8 million commits verified.
+
+| Cut | First commit | 90% | Last failure | Failed after 20 s |
+|---:|---:|---:|---:|---:|
+| 1 | 7 s | 17 s | 29 s | 19,268 |
+| 2 | 9 s | 20 s | 36 s | 27,768 |
+| 3 | 8 s | 24 s | 35 s | 17,448 |
+
+**The goal is missed:** 90% came in time in two of three cuts, and saves failed after that in all three. The figures of 0.8.0 are from other hosts and a real power loss, and the build before this work did about as well on other hosts *without* a backup. So these runs do not isolate a gain.
+
+The late failures now come in bursts of 2 to 5 s, each from one node. At the start of three of the four bursts that I examined, that node held 50 to 73 MiB of requests, and it served the viral counter's reads. That fits [a loop's limit of 49,152 waiting requests](bugs/H760-client-limit-holds-no-stall.md), after which the loop counts as overloaded and drops its backlog. The limit is now twice that, **which is not measured.** The fourth burst came from a host with a steal of 0.4 cores, just after it had gained four leaders.
+
+## What stands in the way
+
+| Cost | Measured | Untried |
+|---|---|---|
+| The JVM's start and the log's index | 3 to 6 s | The ahead-of-time cache, for 1 to 2 s |
+| The replay | Until second 10 to 14 | A flush every 10 s instead of 30, at the price of more compaction |
+| Refusals that clients retry meanwhile | 100,000 to 275,000 a second | The full gate again, now that the client holds four times as much |
+| The compiler | 0.7 to 1.1 cores until second 22 | Nothing in JDK 25 |
+| Moves of leaders between cold nodes | 43 to 57 in 37 s | No move while both nodes are in slow start |

@@ -16,3 +16,5 @@
 at that load failed no save. The simulation does fail saves at that load while a link is cut, when the goodput halves. `OverloadTest#failsNoSaveNearCapacityWhileALinkIsCut` is the expected failure. A node that is eight times slower failed saves in one of two variants, and a disk delay of 200 ms failed none. [drill.md](../drill.md) has four causes that are fixed since. At 60% the simulation fails no save in any event; that test, at 70%, still does.
 
 Five further causes were found and fixed on reserved cores, also in [drill.md](../drill.md#the-drill-on-reserved-cores). [Five more](../drill.md#cut-links-power-cuts-and-full-collections) made that test pass, and it is strict again. A power cut of all nodes still fails saves, and the p99 still rises after a restart.
+
+[Later shedding](../late-shedding.md) then ended most failures of a step, a stall and a cut link in the simulation. On 15 machines, [a restart of all nodes](../power-cut.md#the-result) still misses its goal. That depends on the machines' speed, and has no test.

@@ -8,6 +8,6 @@
 
 **Cost.** A client in an outage can hold about 200 MB of heap instead of 50, by an estimate of 500 bytes a call. It also sends a larger backlog when the nodes return.
 
-**Still so.** A loop lets at most 49,152 requests wait. That is 3 s of the viral counter's loop.
+**The same in a node.** A loop let at most 49,152 requests wait, which is under 3 s of the viral counter's loop. It now lets 98,304 wait, within the same bounds in bytes. [The last power cuts](../power-cut.md#the-result) pointed at that limit, and did not run again with the new one. A dead shard's small requests can now take twice as much of the memory budget.
 
-**Test.** `DispatcherTest#holdsTheRequestsOfAThreeSecondStallAtThePeak`.
+**Tests.** `DispatcherTest#holdsTheRequestsOfAThreeSecondStallAtThePeak` and `StalledShardBacklogTest`.

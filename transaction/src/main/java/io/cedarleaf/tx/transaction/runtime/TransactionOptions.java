@@ -25,7 +25,7 @@ public record TransactionOptions(
 
   public static final TransactionOptions DEFAULT =
       new TransactionOptions(
-          Timestamps.addMargin(Duration.ofSeconds(60)), 65_536, 256 << 20, 128, 72);
+          Timestamps.addMargin(Duration.ofSeconds(60)), 131_072, 256 << 20, 128, 72);
 
   public TransactionOptions(
       Duration snapshotLifetime,

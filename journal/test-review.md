@@ -477,3 +477,7 @@ For each row, a model that had not written the change compared the test with its
 `ContinuousBackupTest#everyTimeEqualsTheHistory` failed once with "no answer within 1 ms". It resent recorded commits with the short timeouts that the workload had drawn for them. A resend now has the client's default timeout, and the assertion is unchanged. That edit has had no second reader.
 
 `BackupRestoreTest` still has one race by reading: its backup must outlast the kill of a node. `NodeFiles.waitForFlush` still takes a new table file plus 1 s for a finished flush.
+
+## The retention of history by time
+
+`ErasureTest#feedWithoutConsumerFailsNoSaveOnSmallDiskAndOnlyDelaysErasure` demanded that a dead feed is still active with 27% of the disk free. That fixed margin was the cause of H332, so the test failed once [history was given up by time](history-retention.md). It now demands an active feed with 75% free, and keeps the same write rates and all other assertions. Its waits also end at the test's timeout; one had run for 20 minutes.

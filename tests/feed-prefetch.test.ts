@@ -56,15 +56,17 @@ function createPage(commits: Commit[], request: PageRequest, nowTimestamp: numbe
 async function consumeCommits(
   context: TestContext,
   commits: Commit[],
-  { startMillis = 0, failureInterval = Infinity } = {},
+  { startMillis = 0, failureInterval = Infinity, pollDelayMillis = 0, pauseMillis = 0 } = {},
 ): Promise<number[]> {
   const advanceTime = enableVirtualTime(context);
   let requestCount = 0;
+  let pageCount = 0;
   const prefetcher = new FeedPrefetcher(
     async (request) => {
       const page = createPage(commits, request, 1000 * performance.now());
       const fails = ++requestCount % failureInterval === 0;
       await sleep(LATENCY_MILLIS - (requestCount % 7) * 10);
+      if (request.resolve_only && pollDelayMillis > 0) await sleep(pollDelayMillis);
       if (fails) throw new Error("UNAVAILABLE");
       return page;
     },
@@ -80,6 +82,7 @@ async function consumeCommits(
         timestamps.push(Number(commit_timestamp));
         lags.push(performance.now() - Number(commit_timestamp) / 1000);
       }
+      if (pauseMillis > 0 && ++pageCount % 3 === 0) await sleep(pauseMillis);
     }
   })();
   while (timestamps.length < commits.length && performance.now() < 60_000) await advanceTime();
@@ -109,3 +112,9 @@ test("each commit arrives once after bursts, oversized commits and failures", as
     }));
   await consumeCommits(context, commits, { startMillis: 2000, failureInterval: 41 });
 });
+
+for (const pollDelayMillis of [900, 1000, 1100, 1200, 1300])
+  test(`each commit arrives once if a poll is ${pollDelayMillis} ms late`, async (context) => {
+    const commits = createCommits(20_000).filter((_, index) => index % 10 === 0);
+    await consumeCommits(context, commits, { pollDelayMillis, pauseMillis: 1050 });
+  });

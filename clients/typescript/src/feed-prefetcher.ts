@@ -94,6 +94,9 @@ export class FeedPrefetcher {
   }
 
   async #readPlainPage(): Promise<FeedPage> {
+    // A poll that ends during this read must start no interval, since the page may cover that.
+    this.#discardReads(0);
+    this.#span = 0n;
     if (this.#lastPage?.caught_up) await sleep(POLL_INTERVAL_MILLIS);
     const startMillis = performance.now();
     const page = await this.#sendRequest({

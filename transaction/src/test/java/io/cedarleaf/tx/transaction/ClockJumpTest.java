@@ -420,6 +420,20 @@ class ClockJumpTest extends Scenario {
     assertThat(read(KEY).getValue()).isEqualTo(OLD);
   }
 
+  /** Exports and backups copy this field to clusters whose timestamps are right. */
+  @Test
+  void timeOfExpiryIsInTheFutureAfterForwardCorrection() {
+    cluster.stepWallClock(JUMP);
+    cluster.advanceMillis(10_000);
+    commit(HOME, put(KEY, OLD, ANY, TTL));
+    long expiresAt = read(KEY).getExpiresAt();
+
+    KnownBug.expectFailure(
+        "L791",
+        "expires_at",
+        () -> assertThat(expiresAt).as("expires_at").isGreaterThan(getDate()));
+  }
+
   @Test
   void forwardStepDoesNotRaiseOutcomeHorizon() {
     setRetention(3_600);

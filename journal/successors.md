@@ -82,3 +82,27 @@ Each ran `cedarleaf` at 60% of its own closed-loop capacity, which was 8,500 to 
 **The rolling restart misses its goal there, and these runs show no gain beyond their noise.** In set B, the third machine led 58 groups at a load of 1.1, while the first, still warm, had 1.0 with 18.
 So the two that remain during the third restart hardly have 60% of the capacity even when warm. For over a minute they also spend 0.2 to 0.45 of a core on the compiler, and 0.15 on filling the record index.
 The busy loops failed no save before or after, so the 35,164 failures of a tester's local run were not reproduced.
+
+### Fifteen machines with four cores
+
+Three zones, 60 shards, `cedarleaf --viral-rate 5000` at 40,000 saves/s on a million notes, and a default continuous backup. A restart *by zone* follows [upgrades.md](../docs/upgrades.md), and restarts the replicas of every shard one right after the other.
+There is no run of the former code beside these; a tester's two runs of one triple, without a backup, failed 13,344 and 60,735 saves.
+
+| Build | Order | Failed saves | When |
+|---|---|---:|---|
+| A drain uses any target with room | By zone | 91,722 | Two thirds after the second drain, on the one warm node. A quarter when the hot shard moved in the third |
+| The drain waits | By zone | 69,785 | 5 at the load's start, and the rest from the hot shard's move in the third drain on |
+| The same | By node | 17,000 | Stopped after 10 of 15 nodes, for the next build. Not verified |
+| The same, with [later shedding](flow-control.md) | By zone | **0** | The drains took about 4, 52 and 56 s. The worst 4 s had a p99 of 5.5 s |
+| The same | By zone | **11,078** | During the third drain. A restarted node of the viral counter's triple was marked slow four times, and it and its neighbour refused. The machines were released before the verification |
+
+**So the goal, no failure in three runs, is missed:** the final build met it in one of two. Its backup had no gap, but lagged by up to 79 s. In the first row, a script of mine deleted old archive files, which restarted the full backup.
+
+## What stands in the way
+
+1. **A new process is saturated by one shard for about 10 s.** Its loops then have loads of 1.5 to 1.9, while the compiler takes a core. Slow start limits that to one shard for each loop, but that shard's saves wait for seconds, and the node can count as slow. A synthetic warm-up under load would avoid it on four cores, where a follower leaves over a core idle. It was not tried.
+2. **The hot shard's triple has little room with one node down.** Where the viral counter moved, its new node had 0.4 idle cores. The store's threads took 0.6 of a core, and the disk threads 0.5.
+3. **A draining node accepts nothing back,** so two saturated successors get no relief from it while it waits.
+4. **Leaders cannot leave their triple.** A starved host's shard needs a neighbour with room.
+5. **A host with moderate steal keeps a hot shard.** On sixty machines, a steal of 0.5 to 0.7 cores made the viral counter the p99. By estimate that is 85% of a peer's share, above the threshold.
+6. **A node of 0.8.0 drains by its own rules,** so the upgrade from that release does not wait for a slow start.

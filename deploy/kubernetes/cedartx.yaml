@@ -58,7 +58,8 @@ spec:
   replicas: 3
   # No node is ready alone, after a restart of all as at the first start.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # An update runs no drain, so this must outlast the slow start of the restarted node.
+  minReadySeconds: 60
   selector:
     matchLabels: {app: cedartx}
   template:

@@ -1,11 +1,14 @@
-# H215: a starved host overloads the two nodes that share its shards
+# H215: a starved host keeps its leaders, or overloads the two nodes that share its shards
 
-Open.
+Partly open. **Found by** the runs on sixty and 81 machines, and again by a tester, a model.
 
-**Symptom.** On 81 virtual machines at 200,000 saves/s, two nodes made 61% of the refusals, while the mean machine had 1.4 idle cores. On sixty, a node that lost 35% of its time to steal kept its leaders, and held the longest stage of half of the slowest commits. See [the runs](../time-breakdown.md#what-stands-in-the-way).
+**Symptom.** From 200,000 saves/s on sixty machines, one or two nodes with a steal of 0.7 to 1.7 cores made all refusals, and never counted as slow. On 81, two nodes made 61% of the refusals, while the mean machine had 1.4 idle cores. See [the runs](../time-breakdown.md#what-stands-in-the-way).
 
-**Cause.** Replicas are placed in fixed triples. A slow node's leaders can move only to the two others, and a node is compared only with those.
+**Cause.** A loop's load left out its wait for a core. A node was compared only with the worse of its two peers, kept its only shard, and found no target under the limit. A snapshot also pinned its sender's leaders.
 
-**Proposed fix.** [Wider placement](../growth.md#not-built-and-not-run), or moving replicas away from a starved host.
+**Fix.** A late timer counts as load, and a loop compares its CPU share and its delay with each peer. An overloaded loop ignores a snapshot. See [successors.md](../successors.md#starved-leaders).
 
-**Test.** None. It was seen only on real machines.
+**Tests.** `StarvedLeaderTest`, and `BlockedMoveTest#movesLeadershipOffAnOverloadedSenderOfASnapshot`.
+`LoadPlacementTest#movesOtherLeadersAwayFromASaturatedNodeThatSharesItsCore` required the hot shard to stay on a node that runs for 44% of the time, which is this bug. `#movesAllLeadersAwayFromASaturatedNodeThatSharesItsCoreAndThenRests` replaces it.
+
+**Open.** Leaders can move only within their triple, so both neighbours can still overload. That needs [wider placement](../growth.md#not-built-and-not-run), and has no test.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.simulation.MeteredLoad.Phase;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +59,17 @@ class RollingRestartTest extends ScriptedTest {
     load.waitUntilIdle();
 
     assertThat(phases.stream().mapToLong(Phase::getFailedCount).sum()).isZero();
+  }
+
+  @Test
+  void failsNoRequestWithoutDrains() {
+    cluster.getNodes().forEach(this::restartNode);
+    runLoad(5_000);
+    load.waitUntilIdle();
+
+    long failedCount = phases.stream().mapToLong(Phase::getFailedCount).sum();
+    KnownBug.expectFailure(
+        "H330", "failed requests", () -> assertThat(failedCount).as("failed requests").isZero());
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
 import io.cedarleaf.tx.storage.runtime.TestEnvironment;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -245,6 +246,24 @@ class BlobCollectorTest extends BlobFixture {
     while (runCollectionStep()) {}
 
     assertThat(getEventCount("blob_looked_up")).isEqualTo(lookupCount);
+  }
+
+  @Test
+  void freesTheGarbageOutsideTheRangeOfAnOpenExport() throws IOException {
+    fillRows(ROW_COUNT);
+    long initialBytes = getFileBytes();
+
+    try (var _ = store.openSnapshot(/* endKey= */ createKey(0))) {
+      deleteAllRows();
+      flushAndCollect();
+      flushAndCollect();
+      store.flush();
+
+      KnownBug.expectFailure(
+          "H331",
+          "retained bytes",
+          () -> assertThat(getFileBytes()).as("retained bytes").isLessThan(initialBytes / 2));
+    }
   }
 
   @Test

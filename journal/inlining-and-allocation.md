@@ -20,12 +20,12 @@ That comparison's base was 0.7.0, not 0.8.0. I repeated it without the disk: `he
 | Commit p50, ms | 7.4; 7.2; 5.0 | 7.0; 9.4; 8.7 |
 | Commit p99, ms | 20; 55; 12 | 15; 20; 18 |
 
-**The 9% do not appear on a RAM disk.** Profiles of 0.7.0, 0.8.0 and `87b29500` at 6,000 saves/s showed no new hot spot either: the checksums of 0.8.0 take about what its single decoding of records saved.
+**The 9% do not appear on a RAM disk.** Profiles of 0.7.0, 0.8.0 and `87b29500` at 6,000 saves/s showed no new method above 2% of a loop. The largest additions are the checksums of 0.8.0, with about 5% together.
 
 **This figure mostly measures how long the loops wait.** Six loops at 40,000 saves/s can use at most 150 µs per save, and they use 92 to 96% of that in both versions, since a loop with spare time makes shorter turns.
 With all nodes up, the ceiling is 225 µs. `87b29500` took 222, 221 and 221, and 0.7.0 took 137, 208 and 184. Its *lowest* figure is from the run in which it was overloaded and failed 10,493 saves.
 
-So a version that waits longer for its disk shows less CPU per save. That probably explains the 9%, since 0.7.0 waits for a second sync per frame, but the runs on the shared disk were not repeated, and it is not confirmed.
+So a run that waits longer for its disk shows less CPU per save, and the 20 µs in question equal 13 points of the loops' utilization. **That is the likely cause, but it is not confirmed:** the runs on the shared disk were not repeated, and 0.7.0's utilization in them was not kept.
 Only a saturated loop shows what a save costs, so `headline` now has `--concurrency`.
 
 ## Saturated loops
@@ -58,7 +58,7 @@ Allocation profiles of 0.8.0 and `87b29500`, by async-profiler, with one node do
 | The charge for undecoded input iterated over the pipeline after each read, which copies it into a map | 50 to 70 with a batch delay of 2 ms; more with smaller reads | It follows the pipeline's links |
 | Not new: each tick shrank a leader's entry buffer to 64 KiB, and a saturated loop grew it again in each turn | **2,000 at saturation** | A buffer of up to 512 KiB stays for up to seven ticks after a large entry (`EntryWriterTest`) |
 
-**Wrong guess: the copies of [X521](bugs/X521-small-chunks-exceed-their-charge.md).** They were 1,200 bytes per save in one profile, which is just the missing amount. But they begin only once a stream has paused, as one had in that overloaded run, and six other profiles had none.
+**Wrong guess: the copies of [X521](bugs/X521-small-chunks-exceed-their-charge.md).** They were 1,200 bytes per save in one profile, which is just the missing amount. But they begin only once a stream has paused, as one had in that overloaded run, and they were absent from the largest sites of all other profiles.
 They then last as long as the connection. That is left: it is one copy on the port's thread, and ending it needs a count of each connection's paused calls.
 
 ## What stands in the way of a faster loop
@@ -75,4 +75,4 @@ The loop gained 2%. Removing 2 KB of allocation per save gained no measurable ti
 | Parsing the commands of staged saves | 2% | It needs a new entry format |
 | Growing a frame beyond its first 32 KiB | 1% | Below what three runs can show |
 
-A four-core machine therefore needs a second loop, or a core that its loop does not share, before it needs cheaper code.
+Only the frame's growth was a plain change, and none of these was built.

@@ -36,7 +36,7 @@ So the causes that were found by reading were right, but incomplete:
 | The speed is 3 ms divided by the lag above 1 ms | A formula has no state to oscillate or to recover. The constants are guesses that keep the old speed of 1.5 at about the old threshold |
 | It is a multiple of the write rate, and not a share of the time | A backlog of garbage is proportional to the writes, so a floor of 1.5 proves that a collection ends |
 | Snapshots have a floor of 0.5 | [The earlier floor](repair-pacing.md) assumed that a snapshot must outrun the writes. Only the catch-up after it must, and that keeps its 1.5 |
-| The floor rises as the disk's [remaining time](history-retention.md) falls below 30 s | A slow snapshot costs space, and `DISK_FULL` fails more saves than a late loop. A first version began at a minute, which small disks are below during any repair |
+| The floor rises with the square of the shortage, once the disk's [remaining time](history-retention.md) is below a minute | A slow snapshot costs space, and `DISK_FULL` fails more saves than a late loop. A linear rise from 30 s came too late in run E |
 | Garbage collection counts rows, against the rows written | Each deleted row was written once, so this also covers trims, folds and change rows. A fixed price in bytes would fall behind small rows |
 | Blob collection counts freed bytes | It must pass faster over fuller files to free as much |
 | A node sends one snapshot at a time while that uses up the rate | An export retains the writes of its duration. Four that share a rate retain four times as much, and a handover discards all four |
@@ -48,6 +48,39 @@ Once garbage was being collected, the background threads of every server kept us
 The tables that spare the collector those lookups were sized as parts of a write buffer, which is at most 1/512 of the disk. On 8 GiB, that left 2 MiB for the locations of a minute's garbage. They are now sized by the memory alone, as they always were on large disks.
 
 One node with two loops on a RAM disk of 8 GiB, at 8,000 saves/s for 320 s, with a dead feed; one run each: **820,000 lookups before, and 26,000 after.**
+
+## Results
+
+One run each. They are on different hosts, and the later builds also have other changes, so they compare only roughly. Runs C and D cut the zone off and cut its power; the others killed its processes.
+The table omits the failed saves of the first minute, which come from the step to the full rate: 32,123 in C, 103,933 in D, 320 in E, and none in the others.
+
+| Run | Servers | Build | Failed saves: dead feed | Zone down | Zone returns | Cause of most failures | Verified |
+|---|---:|---|---:|---:|---:|---|---|
+| A | 6 | 87b29500, the old code | 0 | 0 | 481,818 | Overload, then a sender's disk | Yes |
+| B | 6 | The first version of the pacer | 0 | 0 | 840,251 | A host withheld 1.7 cores, so its peer led 12 shards; also a sender's disk | Not awaited |
+| C | 15 | One snapshot for each node | 16,869 | 28,808 | Over 1,045,000 | A host withheld 1.8 cores; the lookups below; full backups that never ended | Not awaited |
+| D | 15 | 08df32a1 | 106,647 | 98,161 | 1,161,430 | Reserved cores, moved leaders, and [H730](bugs/H730-returning-node-fills-its-disk.md) | Yes |
+| E | 15 | 5f9e0f10 | **0** | 2,921 | 360,465 | A sender's disk: 356,000 refusals were `DISK_FULL` | Yes, by each generator; the counters were not merged |
+| F | 6 | 9d027835 | **0** | **0** | 500,168 | H730. The run had no failed read, and its p99 stayed below 380 ms until the disks filled | Yes |
+
+After the feed's expiry, the worst p99 of 4 s was 2,195 ms in A, and 174 ms in F. The returning nodes were ready after 159 to 253 s in E, and after 105 and 119 s in F.
+
+**So a repair no longer overloads the cores, but on disks of 8 GiB it still fills them.** No run had larger disks.
+
+Run D showed two faults of changes that were made at the same time:
+
+| Fault | Evidence | Change |
+|---|---|---|
+| Two loops reserved two of four cores beside the tunnel, and the idle class starved | The store's background threads waited for 3.3 to 7.4 cores' time, while 0.6 to 0.95 cores were idle. Loops reported disk delays of 1.2 to 2.5 s, and handed over their leaders | Beside other processes, three cores must remain without a loop |
+| An overloaded loop moved a shard during its snapshot | The two busiest pairs of survivors finished 1 of their 24 snapshots in 150 s | It keeps that one shard, unless it leads no other |
+
+## What stands in the way
+
+- **The receiver's disk,** H730.
+- **The sender's disk.** An export retains every file of its loop. In E, exports of about a minute took 1.5 GiB. With the steeper floor, F's senders kept 1.5 GiB free. That proves little: F had no shard as hot as E's, and H730 stopped its writes. An export that copies its blobs by their current references would retain nothing.
+- **Capacity.** With a zone down, each shard needs both of its other nodes. On these hosts a server used 280 of 400% with all nodes up, so one host that withholds a core fails saves whatever the background work does. That caused the failures at the loss in C, and probably in E.
+- **The verification doubles the reads.** In a profile, 70% of an export's CPU time was RocksDB's iterator, and not the blobs.
+- **Compaction** takes 0.3 to 0.5 cores on these disks, whose write buffers have 16 MiB. It does not follow the background speed.
 
 ## Tried, and not kept
 

@@ -16,7 +16,7 @@ Each voter reports the *remaining time*: its space above the reserve, divided by
 | Option | Verdict |
 |---|---|
 | A larger margin in reserves | Wrong for another write rate or disk |
-| Below a minute, expire everything that is over 60 s old | A small disk is near that minute all the time, and a full backup at the peak took 50 to 95 s. It would rarely have ended |
+| Below a minute, expire everything that is over 60 s old | A small disk is near that minute all the time, and a full backup at the peak took 50 to 120 s where it ended at all. It would rarely have ended |
 | Extrapolate the fall of the free space | It is a sawtooth of flushes and compactions, and its slope is near zero until the collector runs out of garbage |
 | Count collectable garbage as free | It is free only for a node that has time to copy, and the starved one had none |
 | **A holder may exceed the lifetime by the remaining time** | Chosen. A dead feed goes at a minute, a pin of 95 s only at 35 s, and a healthy feed never |

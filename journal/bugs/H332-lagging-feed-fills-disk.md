@@ -1,4 +1,4 @@
-# H332: A lagging feed ends in `DISK_FULL`, and the backup in repeated gaps
+# H332: A lagging feed ends in `DISK_FULL`, and the backup in repeated gaps (partly open)
 
 **Found by** an independent tester, a model.
 

@@ -92,7 +92,7 @@ final class Sweeper {
     for (Pin pin : leadership.state.maintenance.pins.copyRows()) {
       long deadline = pin.getExpiryHorizon() + Timestamps.toInterval(lifetime);
       // mutation pin-disk-space: replace condition with `false`
-      if (RetentionLimit.isExceeded(leadership, pin.getSnapshot(), oracleTimestamp)) {
+      if (RetentionLimit.isExceededByPin(leadership, pin.getSnapshot(), oracleTimestamp)) {
         releasePin(pin);
       }
       // mutation lifetime-pin-jump: replace condition with `false`

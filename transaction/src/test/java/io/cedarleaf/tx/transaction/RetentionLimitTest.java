@@ -71,6 +71,7 @@ class RetentionLimitTest extends Scenario {
     var pin = PinRequest.newBuilder().setPinId(PIN_ID).setSnapshot(snapshot);
     startMaintenance(MaintenanceRequest.newBuilder().setPin(pin.setLifetimeSeconds(120)))
         .awaitResponse();
+    participant.getLeader().writtenReservesPerSecond = 1.0 / 60;
     setRemainingDiskSeconds(30);
     cluster.advanceMillis(40_000);
     assertThat(startPage().awaitResponse().hasBackupPage()).isTrue();
@@ -81,6 +82,21 @@ class RetentionLimitTest extends Scenario {
     submit(createRead(snapshot, KEY)).awaitRefusal(RefusalCode.SNAPSHOT_EXPIRED);
     startMaintenance(MaintenanceRequest.newBuilder().setPin(pin))
         .awaitRefusal(RefusalCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "pin-idle-disk",
+      rule = "A cluster with a full disk and few writes can be backed up.")
+  void keepsAPinThatRetainsLittle() {
+    var pin = PinRequest.newBuilder().setPinId(PIN_ID).setSnapshot(takeSnapshot());
+    startMaintenance(MaintenanceRequest.newBuilder().setPin(pin.setLifetimeSeconds(120)))
+        .awaitResponse();
+    participant.getLeader().writtenReservesPerSecond = 0.001;
+    setRemainingDiskSeconds(0);
+    cluster.advanceMillis(100_000);
+
+    assertThat(startPage().awaitResponse().hasBackupPage()).isTrue();
   }
 
   private void createFeeds(int firstLagMillis, int secondLagMillis) {

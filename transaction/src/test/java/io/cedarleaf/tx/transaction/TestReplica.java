@@ -40,6 +40,7 @@ final class TestReplica implements ReplicatedLog {
   DataLoss lastLoss = DataLoss.getDefaultInstance();
   DiskShortage diskShortage;
   int remainingDiskSeconds = AMPLE_DISK_SECONDS;
+  double writtenReservesPerSecond;
   boolean isCollectionPaused;
   List<Integer> voterIds;
   final MemoryStore rows = new MemoryStore();
@@ -210,6 +211,11 @@ final class TestReplica implements ReplicatedLog {
   @Override
   public int getRemainingDiskSeconds() {
     return diskShortage != null ? 0 : remainingDiskSeconds;
+  }
+
+  @Override
+  public double getWrittenReservesPerSecond() {
+    return writtenReservesPerSecond;
   }
 
   @Override

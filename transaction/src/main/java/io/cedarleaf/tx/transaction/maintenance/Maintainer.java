@@ -479,7 +479,8 @@ public final class Maintainer {
     leadership.sendRefusal(
         responder,
         RefusalCode.SNAPSHOT_EXPIRED,
-        "the snapshot's pin on shard %d has expired".formatted(leadership.shard));
+        "the snapshot's pin on shard %d has expired, because it was not renewed or a disk had no space for it"
+            .formatted(leadership.shard));
   }
 
   private String describeRestore() {

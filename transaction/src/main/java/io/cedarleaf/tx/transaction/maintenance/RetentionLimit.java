@@ -18,10 +18,23 @@ public final class RetentionLimit {
   /** A collection has reached a timestamp that is at most this far above its horizon. */
   private static final long REACHED_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(10));
 
+  /** The release of a pin that retains fewer reserves would fail its backup for little space. */
+  private static final double MIN_PINNED_RESERVES = 0.25;
+
   private RetentionLimit() {}
 
-  /** Returns whether a feed or a pin that needs the versions at timestamp must release them. */
-  public static boolean isExceeded(Leadership leadership, long timestamp, long oracleTimestamp) {
+  /** Like isExceeded. A pin ends with its backup, and retains at most the writes since snapshot. */
+  public static boolean isExceededByPin(
+      Leadership leadership, long snapshot, long oracleTimestamp) {
+    double ageSeconds =
+        (double) (oracleTimestamp - snapshot) / Timestamps.toInterval(Duration.ofSeconds(1));
+    // mutation pin-idle-disk: replace `MIN_PINNED_RESERVES` with `0`
+    return ageSeconds * leadership.log.getWrittenReservesPerSecond() >= MIN_PINNED_RESERVES
+        && isExceeded(leadership, snapshot, oracleTimestamp);
+  }
+
+  /** Returns whether a feed that needs the versions at timestamp must release them. */
+  static boolean isExceeded(Leadership leadership, long timestamp, long oracleTimestamp) {
     int diskSeconds = leadership.log.getRemainingDiskSeconds();
     // mutation retention-oldest-first: delete `.plusSeconds(diskSeconds)`
     Duration maxAge = leadership.context.options.snapshotLifetime().plusSeconds(diskSeconds);

@@ -71,6 +71,11 @@ public interface ReplicatedLog {
     return AMPLE_DISK_SECONDS;
   }
 
+  /** Returns how many of its disk's reserves this node has recently written each second. */
+  default double getWrittenReservesPerSecond() {
+    return 0;
+  }
+
   /**
    * Runs callback, in a later task, once a majority has acknowledged this leader in a message
    * exchange that began after this call. Drops callback if leadership ends first.

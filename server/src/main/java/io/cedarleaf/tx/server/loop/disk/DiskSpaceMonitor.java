@@ -93,6 +93,11 @@ public final class DiskSpaceMonitor {
     return Math.clamp((long) (roomBytes / bytesPerSecond), 0, AMPLE_DISK_SECONDS);
   }
 
+  /** See {@link ReplicatedLog#getWrittenReservesPerSecond}. */
+  public double getWrittenReservesPerSecond() {
+    return reserveBytes == 0 ? 0 : writeBytesPerSecond / reserveBytes;
+  }
+
   public long getReserveBytes() {
     return reserveBytes;
   }

@@ -372,6 +372,11 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
         .reduce(disk.getSpaceMonitor().getRemainingSeconds(), Math::min);
   }
 
+  @Override
+  public double getWrittenReservesPerSecond() {
+    return disk.getSpaceMonitor().getWrittenReservesPerSecond();
+  }
+
   /** See {@code DiskSpaceMonitor.acceptsRecord} and {@link EntryMemory#acceptsRecord}. */
   public boolean acceptsRecord(int sizeBytes) {
     return disk.getSpaceMonitor().acceptsRecord(sizeBytes) && fitsInMemory(sizeBytes);

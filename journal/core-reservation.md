@@ -78,3 +78,4 @@ On machines whose network is a tunnel, the condition above never held, and the g
 
 The map does not show a node of another cluster, or containers with different host names. So the rule needs six members, which leaves out the usual trial on one machine, and the three-node benchmarks are unchanged.
 A loop that waits for over 40% of the time releases its core for a minute, so two saturated loops never share one for long. Two loops of medium load from different clusters can; `taskset` separates them. That case was not run.
+The threshold is too eager after a sudden load; see [P750](bugs/P750-sudden-load-ends-core-reservation.md).

@@ -273,3 +273,71 @@ The first 90% of the machines computed for 16% of their cores' time, sent for 27
 ## Release 0.9.0
 
 [frame-waits.md](frame-waits.md) has the breakdown that preceded its changes to frames, and what each of them gained.
+
+Commit 745674cb (*new*) and 87b29500 (*old*) ran as two clusters on the same sixty machines, with default settings, and took the load in turns of 20 s. The other cluster meanwhile had only a probe, and took about 4% of the cores.
+So **each build has one run, which verified** (35 and 21 million commits), and its figures are from alternating windows, not separate runs. A window omits the first 8 s of its turn.
+Seven generators ran `cedarleaf --viral-rate 5000` on 500,000 users, without a preload. The floor and the traced saves come from a further machine. One server lost 2.1 cores to steal throughout, and some generators up to 2.
+
+### 40,000 saves a second
+
+The three turns after each build's first. No save failed in them. A generator lagged by over 100 ms in the first pair, which voids its p99.
+
+| ms | New | Old |
+|---|---|---|
+| **Commit p50** | **34.8, 30.7, 32.5** | 38.1, 33.0, 34.6 |
+| The floor's p50 | 14.6, 14.1, 15.1 | 13.9, 13.8, 14.2 |
+| Ratio; the goal is 1.5 | **2.38, 2.17, 2.15** | 2.75, 2.39, 2.43 |
+| **Commit p99** | Void (950), 75, 96 | Void (848), 86, 97 |
+| The floor's p99 | 48, 45, 49 | 57, 51, 48 |
+| Ratio; the goal is 1.25 | **1.67, 1.97** | 1.70, 2.02 |
+| Traced commits, p50 | 25.5, 24.2, 23.8 | 28.8, 26.8, 27.0 |
+| Their ratio to the floor | 1.75, 1.72, 1.58 | 2.07, 1.94, 1.90 |
+| Traced commits, p99 | 74, 63, 65 | 81, 66, 76 |
+| Traced reads, p50 | 14.5, 13.3, 13.5 | 18.7, 17.2, 17.9 |
+| `home`, mean | 0.8, 0.5, 0.5 | 3.3, 2.3, 3.0 |
+
+The second window of the new build, with the columns of [the first table](#by-phase). The limit divides the floor into four round trips and two syncs.
+
+| Phase, ms | Limit | Typical request | The same, old | Slowest 1% | p50: median machine | 90% | Last | p99: median machine | 90% | Last |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| Client to entry node and back | 3.2 | 3.8 | 4.0 | 11.0 | | | | | | |
+| `queue`, `admission` and forwarding | 0 | 0.4 | 0.4 | 3.9 | | | | | | |
+| `validation` | 7.0 | 13.7 | 14.7 | 40.4 | 13.0 | 15.9 | 21.0 | 47 | 49 | 57 |
+| `home` | 0 | 0.4 | 1.9 | 1.2 | 0.02 | 0.02 | 0.02 | 6.8 | 8.8 | 15 |
+| `replication` | 3.9 | 5.9 | 5.9 | 14.1 | 5.2 | 7.3 | 11.9 | 14 | 23 | 40 |
+| **Traced commit** | **14.1** | **24.2** | **26.9** | **70.6** | | | | | | |
+| Commit, from its arrival on a node | 10.9 | | | | 20.4 | 28.2 | 49.8 | 50 | 73 | 97 |
+
+The first 90% of the machines computed for 17% of their cores' time, sent for 35%, spent 9% on the disk, lost 2.5% to steal, and were idle for 34%. A loop ran for 45% of the time, and waited for a core for 25%.
+The two last machines had a steal of 0.9 and 0.2 cores and led nothing, so they only forwarded a few commits. No node held the longest stage of more than 3 of the 17 slowest saves.
+
+### Rising rates
+
+One turn each, in this order for each build. Failed saves count the whole turn. The old build began from 40,000 saves/s, and the new one from idle, so the first row of each includes a sudden load.
+
+| Offered saves/s | New: committed | Commit p50 / p99, ms | `validation`, p50 | Failed saves | Old: committed | Commit p50 / p99, ms | `validation`, p50 | Failed saves |
+|---:|---:|---|---:|---:|---:|---|---:|---:|
+| 100,000 | 100,000 | 87 / 2,982 | 34 | 7,533 | | | | |
+| 160,000 | 160,000 | 82 / 532 | 39 | 0 | 170,000, with its backlog | 113 / failed | 64 | 26,266 |
+| 200,000 | 191,000 | 115 / failed | 55 | 35,252 | 199,000 | 136 / 2,294 | 73 | 0 |
+| 250,000 | 250,000 | 155 / failed | 70 | 102,855 | 247,000 | 210 / failed | 93 | 79,398 |
+| 300,000 | 287,000 | 293 / failed | 106 | 105,741 | 270,000 | 463 / failed | 145 | 356,032 |
+| 350,000 | 283,000 | 827 / failed | 123 | 1,284,447 | | | | |
+| 400,000 | 310,000 | 995 / failed | 142 | 1,649,597 | | | | |
+
+The floor's p50 was 14 to 17 ms. In the last two rows the generators' own lag had a p99 of about 1 s, and they did not send many of the saves, so those rows understate the servers' capacity.
+**The new build is faster at each rate, but fails saves no later.** It failed some at 200,000 saves/s, where the old one did not.
+
+### What stands in the way now
+
+Both goals are **missed:** 1.5 and 1.25 times the floor at 40,000 saves/s, and no failed save up to 300,000.
+
+1. **Each hop waits for a core.** At 40,000 saves/s a message waits only 0.4 ms for its frame, and the timestamp is off the critical path. But on the mean machine 1.8 threads of the tunnel and the kernel are in the run queue, beside 1.3 idle cores.
+   A hop of a commit wakes a loop, and often a log or port thread, where one of the floor wakes one thread. [A higher priority did not help.](frame-waits.md#each-change-on-real-machines)
+2. **A commit waits for the slower of two validations, and the floor for one.** `validation` is 6.7 of the 10 ms by which a traced commit exceeds the floor.
+3. **The generators add 7 to 9 ms** to the traced commits' p50. Each sends 17,000 requests a second through its own tunnel, and the floor's machine does not.
+4. **One loop is one core.** At 300,000 saves/s the mean loop ran for 75% of the time and waited for its core for 14%, and the busiest ran for 91%, beside 1.1 idle cores. That is about 160 µs per save on these hosts.
+   A shard's leader cannot use a second loop, so the next step is more shards than nodes, with loops that share their links.
+5. **Single nodes refuse long before that.** At 100,000 and 200,000 saves/s one node made all refusals. Its steal was at most 0.1 cores, but its loop ran for 61% of the time and waited for a core for 29 to 34%.
+   One of the two no longer led a shard. Leaders moved 1.1 to 1.8 times a second from 200,000 saves/s on, and 7 to 12 nodes led nothing while 8 to 13 led two. Whether those moves helped or hurt was not separated.
+6. **Most nodes had no reserved core when it mattered** ([P750](bugs/P750-sudden-load-ends-core-reservation.md)): 13 to 52 of the 60 had one at 40,000 saves/s, and 11 to 15 from 100,000 to 200,000. So these windows lack most of that change's gain.

@@ -481,3 +481,37 @@ For each row, a model that had not written the change compared the test with its
 ## The retention of history by time
 
 `ErasureTest#feedWithoutConsumerFailsNoSaveOnSmallDiskAndOnlyDelaysErasure` demanded that a dead feed is still active with 27% of the disk free. That fixed margin was the cause of H332, so the test failed once [history was given up by time](history-retention.md). It now demands an active feed with 75% free, and keeps the same write rates and all other assertions. Its waits also end at the test's timeout; one had run for 20 minutes.
+
+## The work on speed and on the peak
+
+The second reader was an independent tester, a model. Each existing test that changed from `87b29500` to `745674cb` was compared with its earlier version, by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LoadPlacementTest`, the node that shares its core | It demands that all leaders leave, and that no election follows in the last 7 s. Before, the viral shard had to stay | Rightly changed for the new rule, but **weakened** in one point. It no longer checks that `slowness_detected` is 0, so the detection of a slow node could pass it in place of the placement by load |
+| `OverloadDetectorTest`, the time until shedding | The expected periods rose from 2, 19, 190 and 57 to 13, 53, 309 and 109. The tolerance is one period more. The limit after a loss of capacity rose from 18 to 34 periods, and that after a lowered rate from 3 to 10 | Rightly changed, since shedding is meant to start later. The loads of the last two cases changed too. A cold loop and the end of an overload are new cases |
+| `OverloadDetectorTest`, the backlog after a stall | One burst of arrivals replaces four periods without an answer | **Weakened.** No case of this class has a period in which nothing finishes. `OverloadTest` has stalls |
+| `OverloadDetectorTest#resumesSheddingSoonAfterAnOverload` | Deleted with its rule | Rightly deleted. Nothing checks how soon a second overload is shed |
+| `OverloadTest` | The upper limit of the goodput is no longer a tolerated failure. Four cases are new | Stricter |
+| `DispatcherTest`, the backlog of an outage | Two cases are deleted with `BacklogGate` | Rightly deleted. The backlog may go to one node again. `OverloadTest#clearsTheBacklogOfAPowerCutOnColdNodes` is unchanged, and checks the effect |
+| `DispatcherTest#shedsNoStagingsOnceCommitsAreServedAfterTheOverload` | It waits 1.5 s instead of 1 s, and lost its mutation | Rightly changed, since a window now ends by time. The served commits no longer affect the result, so the name says more than the test checks |
+| `DispatcherTest`, the other cases of shedding | One waits 0.3 s instead of 1 s. `countFailures` stops once all commits have ended | As strict. Longer waits would end the window under test |
+| `OverloadWindowTest` | Calls pass a time. The end after 1 s is a new case | As strict |
+| `WaitingCallSheddingTest`, `ImportClockTest` | Expected failures became assertions. The import is also repeated | Stricter |
+| `FeedTest`, the congested leader | A page of the snapshot must wait, and a page of changes must not. Before, a page of changes had to wait | Rightly changed. The limits of the wait are the same. `commitOvertakesABurstOfPages` checks the new pacing of changes |
+| `FeedChecker` | A page may start at the request's `after_timestamp` | As strict for earlier requests, and exact for the new start. It does not check that a page ends at `max_timestamp`. One case of `FeedTest` does |
+| `MemoryStoreTest#loadsChangeRowsOnlyAfterThePreviousCallback` | Its first row has 1 MiB instead of a few bytes | Rightly changed. Small loads now share a task, which a new case checks |
+| `FeedPartCursorTest` | Replaced by `ChangeCollectorTest` | Stricter. All three cases remain with their assertions and their mutation. Several parts and full files are new |
+| `ErasureTest`, the feed without a consumer | The feed must be active with 75% of the disk free, instead of 27% | Rightly changed for the expiry by time, but **weakened**. On a real disk, any expiry after a quarter is used now passes. Only the simulated `DeadConsumerTest` bounds it, at 45 to 60 s left. No failed save, the reason and the erasure are still checked |
+| `DeadConsumerTest` | One case is new | Stricter |
+| `SimulationTest` | `pin_expired` is exempt from the events that must occur | As strict for earlier events. No seed needs to release a pin, so only `RetentionLimitTest` checks that, with a fake disk and no backup command |
+| `RepairPacerTest` | Replaced by `BackgroundPacerTest` | Rightly changed for the gradual speed, but **weakened** in one point. The lag only rises, so it no longer checks that the delay ends when the lag falls |
+| `AggregationTest` | Unchanged in this range. Before it, `c8523cab` lowered the limit from 300 links to 200, in any one of five windows | Stricter in the count, and **weaker** in time. It does not check that the count stays low, and the journal saw it rise above 500 again |
+| `ScaleSimulationTest#boundsOracleRequestsUnderLoad` | The limit for 60 nodes rose from 6,000 to 12,000 requests/s. A case of 75 nodes has the old limit | **Weakened** on purpose, since up to 72 nodes now use no relays |
+| `TimestampRouteTest` | The cases with relays use 73 and 90 nodes instead of 13 and 60. Smaller clusters have a new case | Rightly changed. Their limit is 12,000 requests/s, and still 6,000 when busy |
+| `TimestampTest`, `TimestampRelayTest` | The oracle's clock now goes back with its disks | Stricter. They passed without their rule before |
+| `ClockJumpTest` | Two expected failures became assertions, with more cases. One filter holds the new call for the clocks | Stricter. The wait for the first poll is now checked only at cluster version 2 |
+| `BlobCollectorTest`, `ArchiveTest`, `PlacementRuleTest` | The set-up follows changed signatures. `BlobCollectorTest` has new cases | As strict |
+| `WarmUpTest`, `BlockedMoveTest`, `PermissionTest`, `ContinuousBackupTest`, `RequestedTimeTest`, `ThreadPinnerTest`, `BatchingTest`, `feed.test.ts`, `steps.test.ts` | Only additions | Stricter |
+
+The point that `BackgroundPacerTest` had lost is restored. That of `LoadPlacementTest` is not: the node now counts as slow once in that run.

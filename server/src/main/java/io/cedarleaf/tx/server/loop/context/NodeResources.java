@@ -16,6 +16,7 @@ public record NodeResources(
     SharedCount pacedTransferCount,
     SharedRate snapshotRate,
     SharedRate checkRate,
+    NodeWriteRate writeRate,
     LoopVersions versions) {
   public NodeResources() {
     this(
@@ -24,6 +25,7 @@ public record NodeResources(
         new SharedCount(),
         new SharedRate(),
         new SharedRate(),
+        new NodeWriteRate(),
         new LoopVersions());
   }
 }

@@ -129,16 +129,19 @@ public final class LoopDisk implements AutoCloseable {
 
   /** Must be called once per tick. */
   public void publishWriteRate() {
-    // The loops of a node have about the same rate.
+    boolean hasLoad = catchUpPacer.isActive();
     double bytesPerSecond =
-        catchUpPacer.isActive()
-            ? catchUpPacer.getWriteRate() * context.getIdentity().loopCount()
-            : 0;
+        context
+            .getNodeResources()
+            .writeRate()
+            .updateRate(context.getIdentity(), hasLoad ? catchUpPacer.getWriteRate() : 0);
     spaceMonitor.recordWriteRate(bytesPerSecond);
     context
         .getBackgroundPacer()
         .recordTick(
-            context.getTimer().getLagNanos(), bytesPerSecond, spaceMonitor.getRemainingSeconds());
+            context.getTimer().getLagNanos(),
+            hasLoad ? bytesPerSecond : 0,
+            spaceMonitor.getRemainingSeconds());
   }
 
   public LogLimits getLogLimits() {

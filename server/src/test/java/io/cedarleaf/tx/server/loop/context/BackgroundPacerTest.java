@@ -26,6 +26,12 @@ class BackgroundPacerTest {
   }
 
   @Test
+  void endsTheDelayOnceTheLagFalls() {
+    assertThat(measureDelayMillis(/* lagMillis= */ 7, WRITE_RATE)).isPositive();
+    assertThat(measureDelayMillis(/* lagMillis= */ 0, WRITE_RATE)).isZero();
+  }
+
+  @Test
   void leavesHalfTheWriteRateUnderAnyOverload() {
     assertThat(measureDelayMillis(/* lagMillis= */ 500, WRITE_RATE)).isBetween(1_950L, 2_000L);
   }

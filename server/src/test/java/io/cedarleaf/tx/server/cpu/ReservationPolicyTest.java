@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,18 @@ class ReservationPolicyTest {
       assertThat(recordSample(/* loopWaitShare= */ 0)).isFalse();
     }
     assertThat(recordSample(/* loopWaitShare= */ 0)).isTrue();
+  }
+
+  @Test
+  void reservesCoresSoonAfterOneBurst() {
+    recordSample(/* loopWaitShare= */ 0.5);
+    for (int count = 0; count < 10; count++) {
+      recordSample(/* loopWaitShare= */ 0.2);
+    }
+    boolean isReserved = recordSample(/* loopWaitShare= */ 0.2);
+
+    KnownBug.expectFailure(
+        "P750", "isReserved", () -> assertThat(isReserved).as("isReserved").isTrue());
   }
 
   @ParameterizedTest(name = "{0}")

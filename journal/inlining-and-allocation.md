@@ -76,3 +76,43 @@ The loop gained 2%. Removing 2 KB of allocation per save gained no measurable ti
 | Growing a frame beyond its first 32 KiB | 1% | Below what three runs can show |
 
 Only the frame's growth was a plain change, and none of these was built.
+
+## The short headline against 0.8.0
+
+`headline --ram-disk --users 200000 --warm-up-seconds 40 --phase-seconds 15`, each commit under its own generator, in three comparisons of three alternating runs. All 18 runs verified.
+**CPU per save is no worse than in 0.8.0 (`2b043aa2`). That latency is no worse is not shown.** The host starved the machine in two comparisons, among them the final one, and favored 0.8.0 in the other.
+*Host wait* is the time for which the 32 virtual cores waited for the host during a whole run.
+
+The comparison without a void phase or a failed save:
+
+| | 0.8.0, all up | `143ba1dd`, all up | 0.8.0, one down | `143ba1dd`, one down |
+|---|---|---|---|---|
+| Commit p50, ms | 6.9; 5.2; 5.6 | 6.0; 8.1; 11.8 | 9.2; 7.8; 9.9 | 6.6; 11.7; 15.4 |
+| Commit p99, ms | 42; 18; 13 | 19; 19; 27 | 22; 19; 25 | 19; 36; 43 |
+| CPU per save, µs | 397; 363; 363 | 359; 352; 345 | 234; 240; 233 | 233; 231; 227 |
+| Allocated per save, KB | 9.2; 9.8; 9.6 | 10.3; 9.8; 9.6 | 7.9; 8.3; 8.0 | 8.7; 8.4; 8.3 |
+| Log syncs per save | 0.61; 0.75; 0.72 | 0.68; 0.50; 0.39 | 0.34; 0.39; 0.34 | 0.48; 0.27; 0.23 |
+| Host wait, s | 6; 5; 5 | 38; 39; 140 | | |
+
+The latency was better in the first pair, and worse in the other two. All stages grew alike there, and no leader moved. The host is the likely cause, but a regression is not excluded.
+The excess allocation fell from 15% to between 4 and 5% of the means. It was 12% in the first pair, since shorter turns allocate more, so **it is not all removed.**
+
+The starved comparisons. Cells are all up / one down, and \* marks a void phase.
+
+| Commit | Host wait, s | Commit p50, ms | Commit p99, ms | CPU per save, µs | Failed saves of the run |
+|---|---:|---|---|---|---:|
+| 0.8.0 | 1,040 | failed\* / 170\* | failed | 629 / 228 | 468,803 |
+| `67e9fbf0` | 993 | 95\* / 297\* | 696 / failed | 283 / 226 | 95,337 |
+| 0.8.0 | 1,486 | 2,277\* / 463\* | failed | 332 / 232 | 533,684 |
+| `67e9fbf0` | 1,337 | 295\* / 1,458\* | failed | 268 / 230 | 271,243 |
+| 0.8.0 | 850 | 61\* / 17 | 328 / 61 | 263 / 224 | 0 |
+| `67e9fbf0` | 376 | 9.2 / 4.7 | 31 / 11.5 | 352 / 238 | 0 |
+| **The final comparison:** 0.8.0 | 389 | 137\* / 158\* | failed / 5,734 | 453 / 227 | 88,325 |
+| `3fd41a92` | 310 | 18 / 897\* | 47 / failed | 345 / 261 | 80,782 |
+| 0.8.0 | 12 | 6.1 / 7.6 | 11 / 21 | 363 / 235 | 0 |
+| `3fd41a92` | 966 | 1,458\* / 1,950\* | failed | 353 / 257 | 459,174 |
+| 0.8.0 | 1,004 | 942\* / 610\* | failed | 435 / 313 | 487,991 |
+| `3fd41a92` | 1,130 | 2,277\* / 5,997\* | failed | 341 / 301 | 537,170 |
+
+**`3fd41a92` has no run on a quiet host, and needs one.** At a host wait of about 1,000 s, it failed as many saves as 0.8.0, with a higher p50, where `67e9fbf0` had failed far fewer on another host.
+Its first failures were the generator's own limits, and no longer `OVERLOADED`. Whether its changes to admission cause that was not tested.

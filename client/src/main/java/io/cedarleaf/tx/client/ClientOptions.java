@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param endpoints HOST:PORT of one or more nodes; the others are discovered
  * @param timeout the deadline of one request, resends included (10 s)
  * @param runTimeout how long {@code run} keeps starting reruns after conflicts (30 s)
- * @param maxOutstandingRequests further requests are refused with OVERLOADED (400,000)
+ * @param maxOutstandingRequests further requests are refused with OVERLOADED (by the heap: 100,000
+ *     to 400,000)
  * @param maxOutstandingBytes the same bound on the encoded size of requests (256 MiB)
  * @param interceptor sees every logical request
  * @param credentials for TLS and authentication (none)
@@ -66,12 +67,17 @@ public record ClientOptions(
         endpoints,
         Duration.ofSeconds(10),
         Duration.ofSeconds(30),
-        400_000,
+        computeRequestLimit(Runtime.getRuntime().maxMemory()),
         256L << 20,
         (request, next) -> next.apply(request),
         Credentials.NONE,
         Duration.ofNanos(500_000),
         null);
+  }
+
+  /** A waiting request takes about 500 bytes, so a full backlog takes a quarter of the heap. */
+  static int computeRequestLimit(long heapBytes) {
+    return (int) Math.max(100_000, Math.min(heapBytes / 2_048, 400_000));
   }
 
   public ClientOptions withTimeout(Duration value) {

@@ -1,0 +1,14 @@
+package io.cedarleaf.tx.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClientOptionsTest {
+  @ParameterizedTest
+  @CsvSource({"128, 100000", "256, 131072", "1024, 400000", "65536, 400000"})
+  void limitsOutstandingRequestsByTheHeap(long heapMib, int expectedLimit) {
+    assertThat(ClientOptions.computeRequestLimit(heapMib << 20)).isEqualTo(expectedLimit);
+  }
+}

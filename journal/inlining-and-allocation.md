@@ -80,7 +80,7 @@ Only the frame's growth was a plain change, and none of these was built.
 ## The short headline against 0.8.0
 
 `headline --ram-disk --users 200000 --warm-up-seconds 40 --phase-seconds 15`, each commit under its own generator, in three comparisons of three alternating runs. All 18 runs verified.
-**CPU per save is no worse than in 0.8.0 (`2b043aa2`). That latency is no worse is not shown.** The host starved the machine in two comparisons, among them the final one, and favored 0.8.0 in the other.
+**CPU per save is no worse than in 0.8.0 (`2b043aa2`). These do not decide the latency, which [a fourth comparison](#on-a-quiet-host) found worse.** The host starved the machine in two comparisons, among them the final one, and favored 0.8.0 in the other.
 *Host wait* is the time for which the 32 virtual cores waited for the host during a whole run.
 
 The comparison without a void phase or a failed save:
@@ -114,5 +114,20 @@ The starved comparisons. Cells are all up / one down, and \* marks a void phase.
 | 0.8.0 | 1,004 | 942\* / 610\* | failed | 435 / 313 | 487,991 |
 | `3fd41a92` | 1,130 | 2,277\* / 5,997\* | failed | 341 / 301 | 537,170 |
 
-**`3fd41a92` has no run on a quiet host, and needs one.** At a host wait of about 1,000 s, it failed as many saves as 0.8.0, with a higher p50, where `67e9fbf0` had failed far fewer on another host.
+At a host wait of about 1,000 s, `3fd41a92` failed as many saves as 0.8.0, with a higher p50, where `67e9fbf0` had failed far fewer on another host.
 Its first failures were the generator's own limits, and no longer `OVERLOADED`. Whether its changes to admission cause that was not tested.
+
+### On a quiet host
+
+The same command, with three alternating runs. All verified, no phase was void, and no save failed.
+
+| | 0.8.0, all up | `14fdda23`, all up | 0.8.0, one down | `14fdda23`, one down |
+|---|---|---|---|---|
+| Commit p50, ms | 5.4; 4.7; 4.8 | 5.4; 5.6; 5.6 | 5.4; 6.1; 4.5 | 6.7; 7.2; 6.8 |
+| Commit p99, ms | 39; 8.8; 10 | 10; 10; 12 | 11; 17; 9.1 | 13; 27; 14 |
+| CPU per save, µs | 400; 370; 365 | 356; 357; 361 | 239; 237; 237 | 234; 230; 236 |
+| Allocated per save, KB | 9.4; 9.8; 10.0 | 10.3; 10.3; 10.4 | 8.1; 8.4; 8.8 | 8.7; 8.6; 8.7 |
+| Log syncs per save | 0.75; 0.84; 0.83 | 0.71; 0.70; 0.70 | 0.57; 0.50; 0.70 | 0.45; 0.40; 0.44 |
+| Host wait, s | 1; 20; 3 | 4; 7; 4 | | |
+
+**The CPU time is lower in every pair, but with a node down the latency is higher in every pair.** That is [P804](bugs/P804-median-commit-is-slower-on-three-nodes.md).

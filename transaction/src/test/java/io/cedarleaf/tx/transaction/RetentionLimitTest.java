@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +98,20 @@ class RetentionLimitTest extends Scenario {
     cluster.advanceMillis(100_000);
 
     assertThat(startPage().awaitResponse().hasBackupPage()).isTrue();
+  }
+
+  @Test
+  void keepsAnOldPinThroughASmallBurst() {
+    var pin = PinRequest.newBuilder().setPinId(PIN_ID).setSnapshot(takeSnapshot());
+    startMaintenance(MaintenanceRequest.newBuilder().setPin(pin.setLifetimeSeconds(120)))
+        .awaitResponse();
+    setRemainingDiskSeconds(30);
+    cluster.advanceMillis(100_000);
+    participant.getLeader().writtenReservesPerSecond = 0.004;
+    cluster.advanceMillis(5_000);
+    boolean hasPage = startPage().awaitResponse().hasBackupPage();
+
+    KnownBug.expectFailure("H803", "hasPage", () -> assertThat(hasPage).as("hasPage").isTrue());
   }
 
   private void createFeeds(int firstLagMillis, int secondLagMillis) {

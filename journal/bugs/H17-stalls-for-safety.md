@@ -1,50 +1,41 @@
-# H17: stalls although a majority of the disks is intact
+# H17: after a power cut, shards wait for a missing machine
 
-**Found by** earlier reviews ([outages-without-an-operator.md](../outages-without-an-operator.md), [full-disks.md](../full-disks.md)). **Open.**
+**Found by** earlier reviews, by models ([outages-without-an-operator.md](../outages-without-an-operator.md), [full-disks.md](../full-disks.md)). **Open: safety requires the wait.**
 
-## Stalls in which serving would break safety
+**Symptom.** After a power cut, or an upgrade that stops all nodes, A does not return. Its shards wait for it or for `cluster trust-disks`, although B and C have intact disks.
 
-The running processes cannot tell each stall from the history beside it. A is down. The first four histories have one lost disk, which a group must tolerate.
+**Why no process may serve.** The running processes have the same disks, outside counters and messages in both histories. The second has one lost disk, which a group must tolerate.
 The [counter](L24-undetectable-rollbacks.md) can prove that a disk is old, but not that it is current.
 
-| Stall | History |
+| History | Serving is |
 |---|---|
-| A power cut or an upgrade with A missing | A and B commit while C lags. B starts from a snapshot of its machine. B and C lack the commit |
-| B restarts before A's demotion | The same, while C keeps running |
-| B loses its disk after A's demotion | C is cut off, and B commits with the trusted A. C and the empty B lack the commit |
-| A dies before the demoted C is readmitted | If one voter could continue with C, A and C could commit while B is cut off. B and an old copy of C lack the commit |
-| Table files are damaged on every replica | The unreadable block holds the newest version of a key, and a read returns an older one |
-| An intent's home shard is down | The home has acknowledged the commit, and a strict read below the intent misses it. Or it has aborted, and a read of the intent is wrong |
+| All three lose power at t, and B and C start | Safe |
+| C loses power at t. A and B commit, and lose power. B starts from a snapshot of its machine from t, beside C | A loss |
 
-## Stalls whose obvious fix would break safety
+[Automatic trust](../automatic-trust.md) ends the wait where the operator excludes the second history. [Witnesses](../witnesses.md) ended it from four machines on, and were reverted.
 
-A safe fix may exist for each, but none is small. None was built.
+**Test.** `KnownOutagesTest#servesReadsAfterPowerCutWhileOneNodeStaysDown` is an expected failure.
 
-| Stall | Obvious fix | History in which it fails | A safe fix needs |
-|---|---|---|---|
-| A repair needs 15% of free space | Delete the damaged store, and fetch snapshots | The full nodes A, B and C have damage in the shards 1, 2 and 3. Each deletes its store, and every shard loses its intact copies | A lock across nodes, and proof that the peers' copies of every group are intact |
-| A node halts if another program takes its reserve | Retry the write | The sync of A's log fails with `ENOSPC`, and Linux marks the pages clean. A second sync succeeds, and A and B commit. A loses power and B its disk, and A and C lack the commit | Reopening the log and the store, which is what the restart does |
-| Replicas whose table files are damaged in different places are not merged | Take each key from a replica that can read it | A's unreadable block holds the deletion of k, so A offers the older value. B's holds another key. The merge revives k | Comparing all replicas at one applied index, with the key range of each unreadable block |
+## The other problems that had this ID
 
-## Stalls that safety does not require
-
-No history makes serving unsafe here, and no small fix is certain.
-
-| Stall | Why the small fix was not made |
+| ID | Problem |
 |---|---|
-| One voter's full disk stops its shards' writes | The other two could commit safely, as they do once that node is stopped. But it would then miss the deletes that free its disk, and disks of one size fill together. `FullDiskTest` requires the refusal |
-| Two processes with one node ID can both exit | Each group admits one by itself, so a process that kept running would be safe. But both would then hold some of the node's groups, and no rule ends either. The result today is one node down, which stalls no group by itself |
+| [H850](H850-restart-before-demotion.md) | A node restarts before a dead one is demoted |
+| [H851](H851-death-before-readmission.md) | A voter dies before the demoted one is readmitted |
+| [H852](H852-lost-disk-after-demotion.md) | A voter loses its disk after a demotion |
+| [H853](H853-unverified-disk-after-demotion.md) | A voter starts on a new machine after a demotion |
+| [H854](H854-damaged-replicas-are-not-merged.md) | Table files are damaged on every replica |
+| [H855](H855-both-processes-exit.md) | Two processes with one node ID both exit |
+| H840 | One voter's full disk stops its shards' writes |
+| X841 | A node halts if another program fills its disk |
+| H842 | A damaged table file needs free space for its repair |
 
-## Expected-failure tests
+The first analysis rejected a small fix for each of the last three:
 
-| Stall | Test |
-|---|---|
-| A power cut with one node missing | `KnownOutagesTest#servesReadsAfterPowerCutWhileOneNodeStaysDown` |
-| A restart before the demotion of a dead node | `KnownOutagesTest#servesReadsAfterRestartBeforeTheDemotionOfADeadNode` |
-| A lost disk after that demotion | `KnownOutagesTest#servesReadsIfDiskIsLostAfterTheDemotionOfADeadNode` |
-| A voter dies before the demoted one is readmitted | `KnownOutagesTest#servesReadsIfVoterDiesBeforeTheReadmissionOfADemotedNode` |
-| A repair needs free space | `GenerationCopierTest#repairsATableFileOnAFullDisk`, with 128 KiB free. It is skipped without the right to mount a tmpfs |
-| Another program takes the reserve | `KnownOutagesTest#keepsRunningIfAnotherProgramTakesTheReserve` |
-| Damaged replicas are not merged | `KnownOutagesTest#servesReadsIfEachReplicaHasAnotherDamagedRow` |
-| One voter's full disk | `KnownOutagesTest#commitsWhileOneVoterHasFullDisk` |
-| Two processes with one node ID | `KnownOutagesTest#keepsOneOfTwoProcessesWithTheSameNodeId` |
+| ID | Fix | Problem |
+|---|---|---|
+| H840 | The other two commit, as they do once that node is stopped | It would miss the deletes that free its disk, and disks of one size fill together |
+| X841 | Retry the write | The sync of A's log fails with `ENOSPC`, and Linux marks the pages clean. A second sync succeeds, and A and B commit. A loses power and B its disk, and A and C lack the commit. The log and the store must be reopened |
+| H842 | Delete the damaged store, and fetch snapshots | The full nodes A, B and C have damage in the shards 1, 2 and 3. Each deletes its store, and every shard loses its intact copies |
+
+A read also waits for an intent whose home shard is down. Either the home has acknowledged the commit, and a strict read below the intent misses it, or it has aborted, and a read of the intent is wrong.

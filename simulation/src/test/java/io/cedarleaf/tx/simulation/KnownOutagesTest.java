@@ -68,7 +68,7 @@ class KnownOutagesTest extends ScriptedTest {
     cluster.getNodes().forEach(SimulatedNode::cutPower);
     cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
 
-    expectRefusedReadUntilStart(cluster.getNode(2));
+    expectRefusedReadUntilStart("H17", cluster.getNode(2));
   }
 
   @Test
@@ -81,7 +81,7 @@ class KnownOutagesTest extends ScriptedTest {
     cluster.getNode(1).kill();
     cluster.getNode(1).start();
 
-    expectRefusedReadUntilStart(cluster.getNode(2));
+    expectRefusedReadUntilStart("H850", cluster.getNode(2));
   }
 
   @Test
@@ -95,7 +95,7 @@ class KnownOutagesTest extends ScriptedTest {
     cluster.getNode(1).wipeDisk();
     cluster.getNode(1).start();
 
-    expectRefusedReadUntilStart(cluster.getNode(2));
+    expectRefusedReadUntilStart("H852", cluster.getNode(2));
   }
 
   @Test
@@ -108,16 +108,16 @@ class KnownOutagesTest extends ScriptedTest {
     cluster.getNode(1).kill();
     cluster.getNode(2).start();
 
-    expectRefusedReadUntilStart(cluster.getNode(1));
+    expectRefusedReadUntilStart("H851", cluster.getNode(1));
   }
 
-  private void expectRefusedReadUntilStart(SimulatedNode missingNode) {
+  private void expectRefusedReadUntilStart(String bugId, SimulatedNode missingNode) {
     cluster.runFor(MINUTE);
     Response response = execute(createRead(0));
 
     missingNode.start();
     cluster.waitUntilReady();
-    expectRefusedRead("H17", response);
+    expectRefusedRead(bugId, response);
   }
 
   @Test
@@ -176,7 +176,7 @@ class KnownOutagesTest extends ScriptedTest {
     cluster.getNodes().forEach(node -> node.replaceDisk(intactDisks.get(node.getId())));
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.waitUntilReady();
-    expectRefusedRead("H17", response);
+    expectRefusedRead("H854", response);
   }
 
   @Test
@@ -204,7 +204,7 @@ class KnownOutagesTest extends ScriptedTest {
     original.start();
     cluster.waitUntilReady();
     KnownBug.expectFailure(
-        "H17",
+        "H855",
         "node 2 is running",
         () -> assertThat(isAnyRunning).as("node 2 is running").isTrue());
   }

@@ -6,6 +6,7 @@ import com.google.protobuf.UnknownFieldSet;
 import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.MessageValues;
+import io.cedarleaf.tx.api.RootCauses;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
@@ -120,7 +121,7 @@ final class GrpcTransport implements Transport {
     Throwable cause = status.getCause();
     return status.getCode()
         + ": "
-        + (cause == null ? status.getDescription() : Throwables.getRootCause(cause).getMessage());
+        + (cause == null ? status.getDescription() : RootCauses.describeRootCause(cause));
   }
 
   /** A node ends a call with a status. A proxy resets it, or answers with an HTTP error. */

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server;
 
-import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -16,6 +15,7 @@ import com.linecorp.armeria.server.ServiceOptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import com.linecorp.armeria.server.grpc.GrpcService;
+import io.cedarleaf.tx.api.RootCauses;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.grpc.AdminRelay;
@@ -159,7 +159,7 @@ public final class ClientServer implements AutoCloseable {
       server.start().join();
     } catch (CompletionException e) {
       server.close();
-      throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+      throw new IOException(RootCauses.describeRootCause(e), e);
     }
   }
 

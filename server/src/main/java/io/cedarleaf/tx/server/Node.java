@@ -263,8 +263,9 @@ public final class Node implements Closeable {
     peerServer.acceptJoins((node, callback) -> addNode(maps, loopGroup, node, callback));
     dispatcher.attachLoops(loopGroup.getThreads(), ShardMap.of(metadata.getClusterMap()));
     maps.addListener(map -> dispatcher.updateShardMap(ShardMap.of(map)));
-    admin.attachLoops(loopGroup, peerServer);
+    // Peers relay the status, which must say "starting" until the client port listens.
     waitForStart(clientServer);
+    admin.attachLoops(loopGroup, peerServer);
     logger.info(
         "Node {} of cluster {} started with {} loops; clients connect to {}",
         metadata.getNodeId(),

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Throwables;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ObservedStatuses;
+import io.cedarleaf.tx.api.RootCauses;
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -287,7 +288,7 @@ public final class AdminClient {
         .anyMatch(CertificateException.class::isInstance)) {
       return Optional.of(
           "has an expired or untrusted certificate (%s). Renew it with 'cedartx security add-node' before any restart."
-              .formatted(Throwables.getRootCause(failure).getMessage()));
+              .formatted(RootCauses.describeRootCause(failure)));
     } else if (List.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED)
         .contains(Status.fromThrowable(failure).getCode())) {
       return Optional.of(
@@ -588,7 +589,7 @@ public final class AdminClient {
     try {
       return call.apply(ClusterIdHeader.attachHeader(channel, clusterId));
     } catch (StatusRuntimeException e) {
-      String cause = Throwables.getRootCause(e).getMessage();
+      String cause = RootCauses.describeRootCause(e);
       throw new CommandException("the request to %s failed: %s".formatted(endpoint, cause), e);
     } finally {
       channel.shutdownNow();

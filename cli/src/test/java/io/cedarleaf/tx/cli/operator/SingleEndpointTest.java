@@ -17,6 +17,8 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +73,10 @@ class SingleEndpointTest {
       }
     }
     waitForStatus("No problems found");
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      // Throws if the status has counted a node whose client port does not listen yet.
+      new Socket(InetAddress.ofLiteral(Ports.HOST), basePort + nodeId).close();
+    }
   }
 
   @AfterAll
@@ -196,6 +202,14 @@ class SingleEndpointTest {
   void trustsNoDiskThatTheLoadBalancerPicks() {
     assertThat(runCommand("node trust-disk --yes").text()).contains("choose one with --node");
     assertThat(runCommand("node trust-disk --yes --node=2").status()).isZero();
+  }
+
+  @Test
+  void namesTheCauseIfTheLoadBalancerClosesTheConnection() {
+    balancer.setTargetPorts(List.of(Ports.findFreeRange(1)));
+    assertThat(runCommand("node trust-disk --yes").text())
+        .contains("the request to localhost:")
+        .doesNotContain("null");
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.security;
 
-import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.RootCauses;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -43,7 +43,7 @@ final class HandshakeCheck {
                     NodeSecurity.NODE_FILE,
                     failures.isEmpty()
                         ? "it does not finish"
-                        : Throwables.getRootCause(failures.getFirst()).getMessage()));
+                        : RootCauses.describeRootCause(failures.getFirst())));
       }
     } finally {
       client.finishAndReleaseAll();

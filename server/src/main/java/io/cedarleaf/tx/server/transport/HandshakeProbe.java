@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.transport;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.RootCauses;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -62,7 +63,7 @@ final class HandshakeProbe {
     if (failure == null || !isTlsRefusal(failure)) {
       failures.remove(nodeId);
     } else if (failures.size() < MAX_FAILURE_COUNT) {
-      failures.put(nodeId, String.valueOf(Throwables.getRootCause(failure).getMessage()));
+      failures.put(nodeId, RootCauses.describeRootCause(failure));
     }
   }
 

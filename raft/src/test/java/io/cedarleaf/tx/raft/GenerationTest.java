@@ -87,7 +87,7 @@ final class GenerationTest {
     assertSurvivesReconnection(commit);
   }
 
-  /** The stated limit: each command has listed the node of the other one. */
+  /** Each command has listed the other's node. A node's LossHistoryGuard withholds such terms. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void keepsTheLaterOfTwoDisjointAcceptedLosses(int firstId) {

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.server.frame.RecordRoute;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.HealthProbe;
 import io.cedarleaf.tx.server.proto.LinkMessage;
+import io.cedarleaf.tx.server.proto.LossHistoryMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
@@ -53,6 +54,7 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
       case COMPARISON -> ProtoBuffers.parseMessage(ComparisonMessage.parser(), body);
       case CHUNK -> ChunkHeader.readHeader(body);
       case LINK -> ProtoBuffers.parseMessage(LinkMessage.parser(), body);
+      case LOSS_HISTORY -> ProtoBuffers.parseMessage(LossHistoryMessage.parser(), body);
       case MEMBERSHIP -> ProtoBuffers.parseMessage(MembershipMessage.parser(), body);
     };
   }

@@ -86,6 +86,11 @@ public final class TransactionService {
     groupsWithDataLoss.set(group, blocked);
   }
 
+  /** Unless nodeId is negative, this loop serves nothing, and names that node as the cause. */
+  public void setConflictingNodeId(int nodeId) {
+    context.lossFence.setConflictingNodeId(nodeId);
+  }
+
   /** Adopts a newer map. */
   public void updateMap(ClusterMap map) {
     context.map = map;
@@ -147,8 +152,10 @@ public final class TransactionService {
     // mutation loss-timestamp-version: replace condition with `true`
     // mutation loss-earlier-abort: replace condition with `true`
     // mutation loss-separate-versions: replace condition with `true`
-    if (receivedMessage.getLossVersion() == context.map.getLossVersion()) {
+    if (context.acceptsLossVersion(receivedMessage.getLossVersion())) {
       handleMessage(sourceNodeId, receivedMessage);
+    } else if (receivedMessage.getLossVersion() > context.map.getLossVersion()) {
+      context.lossFence.reportMissedLoss(receivedMessage.getLossVersion());
     }
     BufferViews.clearView(receivedBytes);
     context.runDeferredTasks();

@@ -17,6 +17,7 @@ public enum RecordKind {
   MEMBERSHIP,
   LINK,
   CHUNK,
+  LOSS_HISTORY,
 
   /** Any kind that a later cluster version has added. It must remain the last constant. */
   UNKNOWN;

@@ -52,7 +52,11 @@ record LoopMembershipEnvironment(
           localFrames.reserveRecord(RecordKind.MEMBERSHIP, group, message.getSerializedSize()),
           0);
     } else {
-      frameBatcher.sendMessage(nodeId, RecordKind.MEMBERSHIP, group, message);
+      frameBatcher.sendMessage(
+          nodeId,
+          RecordKind.MEMBERSHIP,
+          group,
+          message.toBuilder().addAllLossHistory(context.getMap().getLossHistoryList()).build());
     }
   }
 

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.server.loop.context.RecordHandlers;
 import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.loop.disk.DiskSpaceMonitor;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
+import io.cedarleaf.tx.server.loop.lifecycle.LossHistoryGuard;
 import io.cedarleaf.tx.server.loop.placement.HealthMonitor;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
@@ -18,14 +19,24 @@ record MembershipComponent(
     LoopEnvironment environment,
     LoopDisk disk,
     HealthMonitor health,
-    MapAgent mapAgent)
+    MapAgent mapAgent,
+    LossHistoryGuard lossGuard)
     implements LoopComponent {
   @Override
   public void registerHandlers(RecordHandlers handlers) {
     handlers.addListener(
         RecordKind.MEMBERSHIP,
         MembershipMessage.parser(),
-        (originId, _, message) -> mapAgent.receive(originId, message));
+        (originId, _, message) -> receiveMessage(originId, message));
+  }
+
+  /** The map in message can be newer than its sender's stored one. */
+  private void receiveMessage(int originId, MembershipMessage message) {
+    if (!lossGuard.detectConflict(originId, message.getLossHistoryList())
+        && !lossGuard.detectConflict(
+            originId, message.getMapChange().getChanged().getLossHistoryList())) {
+      mapAgent.receive(originId, message);
+    }
   }
 
   @Override

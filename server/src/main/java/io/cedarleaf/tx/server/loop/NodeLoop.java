@@ -23,6 +23,7 @@ import io.cedarleaf.tx.server.loop.context.TickTimer;
 import io.cedarleaf.tx.server.loop.disk.IdleDiskProbe;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.lifecycle.AutomaticTrust;
+import io.cedarleaf.tx.server.loop.lifecycle.LossHistoryGuard;
 import io.cedarleaf.tx.server.loop.lifecycle.RecoveryHandler;
 import io.cedarleaf.tx.server.loop.lifecycle.ReplicaSet;
 import io.cedarleaf.tx.server.loop.lifecycle.UpgradeComponent;
@@ -193,7 +194,8 @@ public final class NodeLoop implements AutoCloseable {
             context, disk, snapshotReceiver, exporter, new ReplicaHost(), replicasByGroup);
     recoveries = new RecoveryHandler(context, replicaSet, replicasByGroup);
     automaticTrust = new AutomaticTrust(context, recoveries, replicasByGroup);
-    membership = new MembershipComponent(context, environment, disk, health, mapAgent);
+    var lossGuard = new LossHistoryGuard(context, frameBatcher, transactions);
+    membership = new MembershipComponent(context, environment, disk, health, mapAgent, lossGuard);
     components =
         List.of(
             inbox,
@@ -203,7 +205,13 @@ public final class NodeLoop implements AutoCloseable {
             localFrames,
             scrubber,
             new RaftComponent(
-                context.getTimer(), replicasByGroup, transactions, exporter::awaitsExport),
+                context.getTimer(),
+                replicasByGroup,
+                transactions,
+                (replica, message) ->
+                    lossGuard.blocksTerm(
+                            message.getSourceId(), replica.getGroup(), message.getTerm())
+                        || exporter.awaitsExport(replica, message)),
             new TransactionComponent(frameBatcher, transactions),
             frameBudget,
             linkMonitor,
@@ -219,6 +227,7 @@ public final class NodeLoop implements AutoCloseable {
             replicaSet,
             recoveries,
             automaticTrust,
+            lossGuard,
             moves,
             upgrades,
             membership);

@@ -54,7 +54,11 @@ final class MapEditor {
     if (report.getLossTerm() <= Sharding.getLossTerm(map, group)) {
       return;
     }
-    ClusterMap.Builder edited = beginEdit().setLossVersion(nextVersion);
+    ClusterMap.Builder edited =
+        beginEdit()
+            .setLossVersion(nextVersion)
+            .clearLossHistory()
+            .addAllLossHistory(LossHistories.appendVersion(map, nextVersion));
     while (edited.getLossTermsCount() <= group) {
       edited.addLossTerms(0);
     }

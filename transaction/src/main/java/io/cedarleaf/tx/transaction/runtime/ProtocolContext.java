@@ -31,6 +31,7 @@ final class ProtocolContext {
 
   public final StepDigester digester = new StepDigester();
   public final DataLossReports dataLossReports = new DataLossReports();
+  public final LossFence lossFence;
 
   /** May be stale, which delays calls but never changes a result. */
   public ClusterMap map;
@@ -54,6 +55,7 @@ final class ProtocolContext {
     this.options = options;
 
     this.congestion = new CongestionDetector(environment.getNowNanos());
+    this.lossFence = new LossFence(environment);
     this.memory = new LoopMemory(environment);
     this.resultPacer = new ResultPacer(environment);
     this.bulkWork = new BulkWorkQueue(environment.getNowNanos());
@@ -66,7 +68,12 @@ final class ProtocolContext {
   }
 
   public String describeDataLoss() {
-    return dataLossReports.describeGroups(getNowNanos());
+    return dataLossReports.describeGroups(getNowNanos()) + lossFence.describeConflict();
+  }
+
+  /** Returns whether a message or a timestamp with lossVersion may take effect on this loop. */
+  public boolean acceptsLossVersion(long lossVersion) {
+    return lossVersion == map.getLossVersion() && !lossFence.isActive(lossVersion);
   }
 
   /** Returns the time that is timeoutMillis from now. */

@@ -308,8 +308,9 @@ public final class TimestampClient {
    * a newer one, the timestamp may be from such a leader. In both cases the request is resent.
    */
   private boolean matchesKnownLosses(long lossVersion) {
-    // mutation loss-timestamp-version: replace `==` with `>=`
-    return lossVersion == context.map.getLossVersion();
+    // mutation loss-timestamp-version: replace statement with `return lossVersion >=
+    // context.map.getLossVersion();`
+    return context.acceptsLossVersion(lossVersion);
   }
 
   /** The timestamp of answered is new enough for the earlier rounds too, but not for later ones. */

@@ -15,11 +15,11 @@ public record RaftComponent(
     TickTimer timer,
     Map<Integer, ReplicaDriver> replicasByGroup,
     TransactionService transactions,
-    BiPredicate<ReplicaDriver, RaftMessage> awaitsExport)
+    BiPredicate<ReplicaDriver, RaftMessage> dropsMessage)
     implements LoopComponent {
   @Override
   public void registerHandlers(RecordHandlers handlers) {
-    handlers.addHandler(RecordKind.RAFT, new RaftRecordHandler(replicasByGroup, awaitsExport));
+    handlers.addHandler(RecordKind.RAFT, new RaftRecordHandler(replicasByGroup, dropsMessage));
     handlers.addListener(RecordKind.REPLICA_REPORT, ReplicaReport.parser(), this::receiveReport);
   }
 

@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** Checks received Raft messages, and passes them to their replicas. */
 final class RaftRecordHandler implements RecordHandler {
   private final Map<Integer, ReplicaDriver> replicasByGroup;
-  private final BiPredicate<ReplicaDriver, RaftMessage> awaitsExport;
+  private final BiPredicate<ReplicaDriver, RaftMessage> dropsMessage;
   private final RaftMessage raftMessage = new RaftMessage();
   private @Nullable ReplicaDriver targetReplica;
 
   RaftRecordHandler(
       Map<Integer, ReplicaDriver> replicasByGroup,
-      BiPredicate<ReplicaDriver, RaftMessage> awaitsExport) {
-    this.awaitsExport = awaitsExport;
+      BiPredicate<ReplicaDriver, RaftMessage> dropsMessage) {
+    this.dropsMessage = dropsMessage;
     this.replicasByGroup = replicasByGroup;
   }
 
@@ -43,7 +43,7 @@ final class RaftRecordHandler implements RecordHandler {
   public void handleRecord(FrameReader record) {
     ReplicaDriver replica = targetReplica;
     if (replica != null
-        && !awaitsExport.test(replica, raftMessage)
+        && !dropsMessage.test(replica, raftMessage)
         && replica.tryAcceptRaftRecord(record.getBody().capacity())) {
       replica.getRaft().receive(raftMessage);
       replica.markRaftChanged();

@@ -56,7 +56,6 @@ paths:
               required: [first_index, steps]
               properties:
                 first_index: {type: integer, minimum: 0, maximum: 9999}
-                trace: {type: boolean, description: Asks for the time of each stage in the outcome}
                 boundary_indexes: {type: array, maxItems: 10000, items: {type: integer, minimum: 0, maximum: 9999}, description: The only indexes at which a new step may follow an already staged step of this request.}
                 steps: {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/Step'}}
       responses:
@@ -210,7 +209,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Answers 200 once the node has warmed up and has the current map, and every replica has recovered and knows its leader, unless the node is slow.
+      summary: Answers 200 once the node has warmed up and has the current map, and every replica has recovered and knows its leader, unless the node is slow or its disk is blocked.
       security: []
       responses:
         '200': {$ref: '#/components/responses/Text'}
@@ -279,6 +278,7 @@ components:
       additionalProperties: false
       required: [steps]
       properties:
+        trace: {type: boolean, description: Asks for the time of each stage in the outcome}
         steps:
           type: array
           minItems: 1

@@ -197,3 +197,40 @@ test("the status page is red while most requests fail, although all shards serve
   );
   await page.unrouteAll({ behavior: "wait" });
 });
+
+interface Group {
+  roles: Record<string, string>;
+}
+
+interface Report {
+  timeMillis: string;
+  diagnosis: { shards: Group[]; oracle: Group; nodes: { state: string }[] };
+  nodes: { hotKeys: object[] }[];
+}
+
+test("the status page needs two reports to be green, and survives a smaller cluster", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  const report = JSON.parse(await fetchText(1, "/status.json")) as Report;
+  Object.assign(report.diagnosis, { serving: true, problems: [] });
+  const key = { partition: `first${"\n".repeat(150)}last`, item: "" };
+  for (const node of report.nodes) node.hotKeys = [{ key, shard: 0, access: "READ", rate: 1 }];
+  for (const group of [...report.diagnosis.shards, report.diagnosis.oracle]) {
+    Object.assign(group, { acceptsRequests: true, roles: { 0: "leader", 1: "follower" } });
+  }
+  for (const node of report.diagnosis.nodes) node.state = "up";
+  await page.route("**/status.json", (route) => route.fulfill({ json: report }));
+  await page.goto(`https://${getAddress(1)}/`);
+
+  await waitForText(page, "#health", "12 of 12 shards are serving. Measuring the requests.");
+  await waitForText(page, "#hot-keys td", /^first␊{150}last$/);
+  await page.locator("#shards button").nth(11).click();
+  await waitForText(page, "#replicas caption", "shard 11");
+
+  report.diagnosis.shards.length = 6;
+  report.diagnosis.oracle.roles[1] = "not ready";
+  report.timeMillis = String(Number(report.timeMillis) + 1000);
+  await waitForText(page, "#replicas caption", "shard 0");
+  await waitForText(page, "#health.degraded", "Replicas are not ready in 1 of 7 groups.");
+});

@@ -19,6 +19,7 @@ export function summarizeCluster({ diagnosis, map, nodes }) {
       .map((node) => ({
         ...node,
         ...diagnosis.nodes[node.nodeId],
+        hasReport: reports.has(node.nodeId),
         disk: reports.get(node.nodeId)?.disk,
       }))
       .filter((node) => node.state !== "decommissioned"),

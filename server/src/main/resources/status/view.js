@@ -16,6 +16,8 @@ const DEGRADED_FAILURE_THRESHOLD = 0.01;
 const OUTAGE_FAILURE_THRESHOLD = 0.5;
 
 const isUnreachable = (node) => node.state === "unreachable";
+/** Shows each line break as a symbol, so that a key cannot make its row taller than the page. */
+const formatKey = (text) => text?.replaceAll("\n", "␊");
 const findElement = (id) => document.getElementById(id);
 const createNumberColumn = (title, getValue, format = formatNumber) => ({
   title,
@@ -34,7 +36,7 @@ const NODE_COLUMNS = [
   },
   createNumberColumn("Replicas", (node) => node.replicaCount),
   createNumberColumn("Leaders", (node) => node.leaderCount),
-  createNumberColumn("Lag (entries)", (node) => node.maxLag),
+  createNumberColumn("Lag (entries)", (node) => (node.hasReport ? node.maxLag : undefined)),
   createNumberColumn("Log", (node) => node.disk?.logBytes, formatBytes),
   createNumberColumn("Store", (node) => node.disk?.storeBytes, formatBytes),
   createNumberColumn("Disk available", (node) => node.disk?.availableBytes, formatBytes),
@@ -49,8 +51,8 @@ const REPLICA_COLUMNS = [
   createNumberColumn("Staged intents", (replica) => replica.status?.stagedIntentCount),
 ];
 const HOT_KEY_COLUMNS = [
-  { title: "Partition", className: "key", getText: (key) => key.partition },
-  { title: "Item", className: "key", getText: (key) => key.item },
+  { title: "Partition", className: "key", getText: (key) => formatKey(key.partition) },
+  { title: "Item", className: "key", getText: (key) => formatKey(key.item) },
   { title: "Shard", className: "number", getText: (key) => key.shard },
   { title: "Leader", className: "number", getText: (key) => key.leaderId },
   createNumberColumn("Write attempts/s", (key) => key.WRITE_ATTEMPT),
@@ -122,7 +124,7 @@ export function showReport(report) {
   const time = new Date(Number(report.timeMillis));
   setText(findElement("cluster"), `Cluster ${report.map.clusterId}`);
   setText(findElement("time"), `from node ${report.nodeId} at ${time.toLocaleTimeString("en-GB")}`);
-  renderHealth(report.diagnosis, cluster.nodes, rates?.failedFraction ?? 0);
+  renderHealth(report.diagnosis, cluster, rates?.failedFraction);
   renderLinks(cluster.nodes, report.nodeId);
   renderTotals(cluster, rates);
   charts ??= Object.entries(CHART_SERIES).map(([title, getSeries]) => ({
@@ -150,7 +152,8 @@ function describeService({ shards, oracle }, nodes) {
     : "The cluster serves no transactions.";
 }
 
-function renderHealth(diagnosis, nodes, failedFraction) {
+/** failedFraction is undefined until there are two reports. */
+function renderHealth(diagnosis, { nodes, groups }, failedFraction) {
   const { serving, problems } = diagnosis;
   const isFailing = failedFraction >= DEGRADED_FAILURE_THRESHOLD;
   const affectedCount = nodes.filter((node) => node.state !== "up").length;
@@ -158,9 +161,13 @@ function renderHealth(diagnosis, nodes, failedFraction) {
   if (affectedCount > 0 && !nodes.some(isUnreachable))
     sentences.push(`${nodes.length - affectedCount} of ${nodes.length} nodes are up.`);
   if (isFailing) sentences.push(`${Math.round(100 * failedFraction)}% of the requests fail.`);
+  const degradedCount = groups.filter((group) => group.health === "degraded").length;
+  if (sentences.length === 1 && degradedCount > 0)
+    sentences.push(`Replicas are not ready in ${degradedCount} of ${groups.length} groups.`);
   const text = sentences.join(" ");
   if (!serving || failedFraction >= OUTAGE_FAILURE_THRESHOLD) showHealth("failed", text);
   else if (sentences.length > 1 || problems.length > 0) showHealth("degraded", text);
+  else if (failedFraction === undefined) showHealth("", `${text} Measuring the requests.`);
   else showHealth("healthy", `${text} No problems found.`);
   renderChildren(
     findElement("problems"),
@@ -209,6 +216,8 @@ function renderTotals(cluster, rates) {
 }
 
 function renderGroups() {
+  // Another cluster, with fewer shards, may now answer at this address.
+  if (!groups.some((group) => group.name === selectedGroupName)) selectedGroupName = "0";
   renderChildren(
     findElement("shards"),
     groups,

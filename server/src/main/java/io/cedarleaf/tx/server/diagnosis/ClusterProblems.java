@@ -48,8 +48,7 @@ public final class ClusterProblems {
                         .failures()
                         .getOrDefault(
                             node.nodeId(), "does not answer. Restart it, or check the network.")
-                    + " If it is gone for good, run 'cedartx node decommission --node %d'."
-                        .formatted(node.nodeId()));
+                    + RemovalAdvice.describeRemoval(node.nodeId(), nodes, groups));
         case UNREACHABLE ->
             problems.add(
                 subject
@@ -129,7 +128,7 @@ public final class ClusterProblems {
     Set<Integer> unreportedGroups = findUnreportedGroups(groups, statuses);
     if (!unreportedGroups.isEmpty()) {
       problems.add(
-          "Unknown: %s. The followers hear a leader that does not answer this command."
+          "Unknown: %s. The followers hear a leader that has sent no status."
               .formatted(
                   formatGroups(
                       unreportedGroups.stream().map(groups::get).toList(), groups.size() - 1)));
@@ -333,8 +332,13 @@ public final class ClusterProblems {
   private static String explainStall(
       GroupSummary group, GroupSummary metadata, Map<Integer, NodeStatus> statuses) {
     List<Integer> down = group.downNodeIds();
-    if (2 * down.size() >= group.nodeIds().size()) {
-      return "A majority of the replicas is down. Restart nodes %s.".formatted(down);
+    if (!down.isEmpty() && statuses.keySet().containsAll(down)) {
+      return "Nodes %s are starting.".formatted(down);
+    }
+    if (group.lacksMajority()) {
+      return ("A majority of the replicas is down. Restart nodes %s. If they are gone for good, "
+              + DATA_LOSS_REMEDY)
+          .formatted(down);
     }
     List<Integer> damaged = group.damagedNodeIds();
     if (!damaged.isEmpty() && down.isEmpty() && hasLostValues(group, statuses)) {

@@ -139,6 +139,10 @@ public record ClusterStatus(
       return hasWorkingLeader() && !restoring && !fenced;
     }
 
+    boolean lacksMajority() {
+      return 2 * downNodeIds.size() >= nodeIds.size();
+    }
+
     private boolean followsPrimary() {
       return hasWorkingLeader()
           && standbyLagMillis > 0

@@ -13,7 +13,6 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -109,9 +108,8 @@ class RetentionLimitTest extends Scenario {
     cluster.advanceMillis(100_000);
     participant.getLeader().writtenReservesPerSecond = 0.004;
     cluster.advanceMillis(5_000);
-    boolean hasPage = startPage().awaitResponse().hasBackupPage();
 
-    KnownBug.expectFailure("H803", "hasPage", () -> assertThat(hasPage).as("hasPage").isTrue());
+    assertThat(startPage().awaitResponse().hasBackupPage()).isTrue();
   }
 
   private void createFeeds(int firstLagMillis, int secondLagMillis) {

@@ -14,7 +14,9 @@ import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.runtime.WriteHistory;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,6 +52,8 @@ final class TestReplica implements ReplicatedLog {
   private String delayedLoadMethod = "";
   private long loadDelayMillis;
   private boolean proposalRequested;
+  private final WriteHistory writeHistory = new WriteHistory();
+  private long lastWriteNanos;
 
   TestReplica(TestNode node, int group, List<Integer> voterIds) {
     this.node = node;
@@ -214,8 +218,11 @@ final class TestReplica implements ReplicatedLog {
   }
 
   @Override
-  public double getWrittenReservesPerSecond() {
-    return writtenReservesPerSecond;
+  public double sumWrittenReserves(Duration period) {
+    long nowNanos = node.getNowNanos();
+    writeHistory.addWrites(writtenReservesPerSecond * (nowNanos - lastWriteNanos) / 1e9, nowNanos);
+    lastWriteNanos = nowNanos;
+    return writeHistory.sumReservesSince(nowNanos - period.toNanos());
   }
 
   @Override

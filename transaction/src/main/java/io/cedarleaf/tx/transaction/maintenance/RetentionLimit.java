@@ -26,10 +26,11 @@ public final class RetentionLimit {
   /** Like isExceeded. A pin ends with its backup, and retains at most the writes since snapshot. */
   public static boolean isExceededByPin(
       Leadership leadership, long snapshot, long oracleTimestamp) {
-    double ageSeconds =
-        (double) (oracleTimestamp - snapshot) / Timestamps.toInterval(Duration.ofSeconds(1));
+    Duration age =
+        Duration.ofMillis(
+            (oracleTimestamp - snapshot) / Timestamps.toInterval(Duration.ofMillis(1)));
     // mutation pin-idle-disk: replace `MIN_PINNED_RESERVES` with `0`
-    return ageSeconds * leadership.log.getWrittenReservesPerSecond() >= MIN_PINNED_RESERVES
+    return leadership.log.sumWrittenReserves(age) >= MIN_PINNED_RESERVES
         && isExceeded(leadership, snapshot, oracleTimestamp);
   }
 

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
 import io.cedarleaf.tx.raft.proto.DataLoss;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,8 @@ public interface ReplicatedLog {
     return AMPLE_DISK_SECONDS;
   }
 
-  /** Returns how many of its disk's reserves this node has recently written each second. */
-  default double getWrittenReservesPerSecond() {
+  /** Returns how many of its disk's reserves this node has written in the last period, up to 1. */
+  default double sumWrittenReserves(Duration period) {
     return 0;
   }
 

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop.disk;
 
 import static io.cedarleaf.tx.transaction.runtime.ReplicatedLog.AMPLE_DISK_SECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
@@ -11,6 +12,8 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.runtime.WriteHistory;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +42,14 @@ public final class DiskSpaceMonitor {
   private final WriteAheadLog log;
   private final KeyValueStore store;
   private final ReplicaMarks marks;
+  private final WriteHistory writeHistory = new WriteHistory();
   private DiskSpace space = DiskSpace.DISK_SPACE_AVAILABLE;
   private long reserveBytes;
   private long lastAvailableBytes;
   private boolean hasCapacityLimit;
   private long catchUpBytes;
   private double writeBytesPerSecond;
+  private long lastWriteRateNanos;
   private long lastLogMeasurementBytes = -1;
 
   DiskSpaceMonitor(
@@ -59,6 +64,7 @@ public final class DiskSpaceMonitor {
     this.context = context;
     this.directory = directory;
     this.log = log;
+    lastWriteRateNanos = context.getNowNanos();
   }
 
   public DiskSpace getSpace() {
@@ -78,6 +84,12 @@ public final class DiskSpaceMonitor {
   /** Call it in each tick, with the rate at which the node writes its logs. */
   void recordWriteRate(double bytesPerSecond) {
     writeBytesPerSecond += (bytesPerSecond - writeBytesPerSecond) / WRITE_RATE_TICKS;
+    long nowNanos = context.getTaskStartNanos();
+    if (reserveBytes > 0) {
+      double elapsedSeconds = (double) (nowNanos - lastWriteRateNanos) / SECONDS.toNanos(1);
+      writeHistory.addWrites(bytesPerSecond * elapsedSeconds / reserveBytes, nowNanos);
+    }
+    lastWriteRateNanos = nowNanos;
   }
 
   /** See {@link ReplicatedLog#getRemainingDiskSeconds}. */
@@ -93,9 +105,9 @@ public final class DiskSpaceMonitor {
     return Math.clamp((long) (roomBytes / bytesPerSecond), 0, AMPLE_DISK_SECONDS);
   }
 
-  /** See {@link ReplicatedLog#getWrittenReservesPerSecond}. */
-  public double getWrittenReservesPerSecond() {
-    return reserveBytes == 0 ? 0 : writeBytesPerSecond / reserveBytes;
+  /** See {@link ReplicatedLog#sumWrittenReserves}. */
+  public double sumWrittenReserves(Duration period) {
+    return writeHistory.sumReservesSince(context.getNowNanos() - period.toNanos());
   }
 
   public long getReserveBytes() {

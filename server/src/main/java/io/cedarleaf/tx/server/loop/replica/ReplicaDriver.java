@@ -27,6 +27,7 @@ import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -373,8 +374,8 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   @Override
-  public double getWrittenReservesPerSecond() {
-    return disk.getSpaceMonitor().getWrittenReservesPerSecond();
+  public double sumWrittenReserves(Duration period) {
+    return disk.getSpaceMonitor().sumWrittenReserves(period);
   }
 
   /** See {@code DiskSpaceMonitor.acceptsRecord} and {@link EntryMemory#acceptsRecord}. */

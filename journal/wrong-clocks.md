@@ -40,6 +40,27 @@ A constant offset between timestamps and dates would be simplest, but `toDate` i
 
 The commits of the wrong period cannot be dated. The jump is a downtime plus the error, and the correction is the error minus a second downtime. So `--at` refuses that period.
 
+## Copies
+
+A value's `expires_at` is its date of expiry only while the timestamps have never differed from the clocks ([L791](bugs/L791-copies-of-lagging-timestamps.md), [P633](bugs/P633-restored-values-expire-late.md)). The rule is that a copy expires a value when its source would have.
+
+| Option | Verdict |
+|---|---|
+| Write dates into backup pages and change files | Rejected. The worst case is a value that is written before a time server corrects the clock. Its change file is published, and the standby has applied it, before anyone knows the right date. A date below the version also breaks the replay's `expires_at - timestamp` |
+| Rewrite `expires_at` during the load | The same for a standby, whose lead is known only at its promotion |
+| Install the source's jumps in the new oracle | Needs a new call to the oracle, and the jumps would shift feeds, pins and retention too |
+| Carry the history beside the data, and store the difference in each shard when the restore finishes | Chosen. No row changes, the newest history applies to all values, and a backup of the restored cluster composes |
+| Write dates into exports | Chosen for exports, which have no header, and whose lines get new versions |
+
+The expirer reads its index up to the current timestamp, so it can delay an expiry but not advance one. A source whose timestamps were ahead needs exactly that. So the new oracle skips to the timestamp that the source would have now. The price is that the new cluster's lifetimes run 10% slow until that lead is gone, as the source's would have.
+
+Two pairs of histories look alike to the source, and each is decided toward the later expiry:
+
+- Clocks that step back were either wrong before or are wrong now. A copy subtracts the lead only as far as a jump explains it, or as the backup's snapshot lies in the future of the destination's clocks. So an export of a cluster that was *founded* with future clocks is late by its lead.
+- Clocks of the destination that have stepped forward may be wrong. A restore therefore treats its lag like a downtime, which counts after an hour. An import follows the clocks at once: it reports what it left out, and can be repeated.
+
+A full backup or an export that is made while most clocks are behind, before any correction, equals one that was made earlier with right clocks. No process can tell them apart, so its values expire early by that error.
+
 ## Wrong guesses
 
 - Staged transactions stored only their deadline, and the first version assumed the longest lifetime for their start. That prolonged those that began after a jump, and 3 of 400 seeds timed out waiting for them to end. They and pins now store their start.

@@ -8,6 +8,6 @@
 
 **Fix.** `import` compares with the cluster's date: its timestamp minus the lead. It takes the clock history from a shard's description, which the write right now permits. A rerun accepts both the line's own `expires_at` and the one that an import stores.
 
-**Cost.** A file does not say whether its timestamps were ahead. If they were, its values now expire late by that lead, and one that expired within the lead is imported. That is the safe side, as in a restore ([P633](P633-restored-values-expire-late.md)), and the same fix is left to try for both: record the history with the data.
+**Cost.** A file does not say whether its timestamps were ahead. If they were, its values now expire late by that lead, and one that expired within the lead is imported. That was the safe side. Since the fix of [L791](L791-copies-of-lagging-timestamps.md), an export has dates.
 
 **Test.** `ImportClockTest`.

@@ -1,4 +1,4 @@
-# P633: restored values expire late if the backup's timestamps are ahead (open)
+# P633: restored values expire late if the backup's timestamps are ahead
 
 **Found by** an independent tester, a model. The fix of [L303](L303-start-with-future-clocks.md) introduced it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The new cluster's oracle skips to the backup's timestamps, and excludes that jump from all lifetimes that began below its end. That is right only for the values from before the primary's own jump.
 
-**Not fixed.** Counting the skip would delete those older values 8 h early, which is worse. Left to try: store the primary's jumps in the backup, and install them in the new oracle.
+**Fix.** That of [L791](L791-copies-of-lagging-timestamps.md): the shards inherit the source's jumps, and cancel the exclusion of the skip. Counting the skip alone would have deleted the older values 8 h early.
 
-**Test.** `ClockJumpTest.restoredValueWithFutureTimestampExpiresInTime`, an expected failure.
+**Cost.** The new cluster's timestamps are as far ahead as the source's would be, also if the backup is older than that lead.
+
+**Test.** The cases `AHEAD_AT_START` of `ClockJumpTest.restoredValueExpiresAtItsDate`. They replace an expected failure whose backup had no history.

@@ -57,6 +57,7 @@ public final class Limits {
   public static final int DIGEST_BYTES = 16;
 
   public static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
+  public static final int MAX_INHERITED_JUMP_COUNT = 128;
   public static final int MAX_PIN_SECONDS = 60 * 60;
   public static final int MAX_FEED_COUNT = 32;
   public static final int MAX_FEED_PART_COUNT = 64;

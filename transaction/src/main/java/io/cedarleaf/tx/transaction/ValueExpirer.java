@@ -78,7 +78,8 @@ final class ValueExpirer {
 
   private void deleteValues(List<Expiry> expiries) {
     long timestamp = leadership.timestampClient.getNewestTimestamp();
-    Lifetimes lifetimes = leadership.timestampClient.getLifetimes();
+    Lifetimes lifetimes =
+        leadership.state.maintenance.addInheritedJumps(leadership.timestampClient.getLifetimes());
     moveCursor(expiries, lifetimes);
     // mutation expiry-due: delete `isDue(expiry, lifetimes) &&`
     List<Step> steps =

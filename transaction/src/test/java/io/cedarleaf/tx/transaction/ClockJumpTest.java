@@ -10,10 +10,10 @@ import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.TransactionIds;
-import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
@@ -29,22 +29,24 @@ import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import io.cedarleaf.tx.transaction.timestamp.TimestampDates;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Lifetimes and dates when the timestamps jump, or when the oracle is unreachable. */
 class ClockJumpTest extends Scenario {
   private static final Duration JUMP = Duration.ofHours(8);
   private static final Duration TTL = Duration.ofHours(2);
+  private static final Duration SHORT_TTL = Duration.ofSeconds(100);
   private static final long CONFIRMATION_MILLIS = 3_610_000;
 
   /** Passes an hour in few ticks. */
@@ -420,18 +422,69 @@ class ClockJumpTest extends Scenario {
     assertThat(read(KEY).getValue()).isEqualTo(OLD);
   }
 
-  /** Exports and backups copy this field to clusters whose timestamps are right. */
-  @Test
-  void timeOfExpiryIsInTheFutureAfterForwardCorrection() {
-    cluster.stepWallClock(JUMP);
-    cluster.advanceMillis(10_000);
-    commit(HOME, put(KEY, OLD, ANY, TTL));
-    long expiresAt = read(KEY).getExpiresAt();
+  /** A history of a cluster's clocks, after which the true time is JUMP after the start. */
+  enum ClockFault {
+    NONE,
+    BEHIND_AT_START,
+    BEHIND_AT_START_AND_RESTARTED,
+    AHEAD_AT_START,
+    WRONG_BACKWARD_STEP
+  }
 
-    KnownBug.expectFailure(
-        "L791",
-        "expires_at",
-        () -> assertThat(expiresAt).as("expires_at").isGreaterThan(getDate()));
+  @ParameterizedTest
+  @EnumSource(ClockFault.class)
+  @DetectsMutation(name = "expiry-date-lead", rule = "An export has the date of each expiry.")
+  @DetectsMutation(
+      name = "expiry-unexplained-lead",
+      rule = "Clocks that step back without a preceding jump shorten no lifetime in a copy.")
+  void exportedTimeOfExpiryIsADate(ClockFault fault) {
+    KeyRecord value = writeValueAfterFault(fault);
+    long expectedDate =
+        getDate()
+            + Timestamps.toInterval(SHORT_TTL.minusSeconds(3))
+            + (fault == ClockFault.WRONG_BACKWARD_STEP ? Timestamps.toInterval(JUMP) : 0);
+
+    assertThat(
+            fetchExpiryDates().computeDate(value.getVersion().getTimestamp(), value.getExpiresAt()))
+        .isCloseTo(expectedDate, within(Timestamps.toInterval(Duration.ofSeconds(3))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BEHIND_AT_START, NONE, 0",
+    "BEHIND_AT_START_AND_RESTARTED, NONE, 30",
+    "AHEAD_AT_START, NONE, 0",
+    "AHEAD_AT_START, NONE, 60",
+    "AHEAD_AT_START, AHEAD_AT_START, 30",
+    "BEHIND_AT_START, AHEAD_AT_START, 30",
+    "NONE, AHEAD_AT_START, 30",
+    "WRONG_BACKWARD_STEP, NONE, 60"
+  })
+  @DetectsMutation(
+      name = "expiry-inherited-jumps",
+      rule = "A restored value expires when it would have on its source.")
+  @DetectsMutation(
+      name = "expiry-inherited-lead",
+      rule = "A restore takes the lead of its source's timestamps into account.")
+  @DetectsMutation(
+      name = "expiry-inherited-skip",
+      rule = "A restored cluster's timestamps are at least those that its source would have.")
+  void restoredValueExpiresAtItsDate(
+      ClockFault sourceFault, ClockFault destinationFault, int backupAgeSeconds) {
+    var source = new ClockJumpTest();
+    KeyRecord value = source.writeValueAfterFault(sourceFault);
+    ExpiryDates sourceDates = source.fetchExpiryDates();
+    runFault(destinationFault);
+    cluster.advanceMillis(3_000 + backupAgeSeconds * 1_000L);
+    restoreValue(value, source.takeSnapshot(), sourceDates);
+    participant.replicas.forEach(TestReplica::restartStateMachine);
+    participant.replaceLeader();
+
+    cluster.advanceMillis(SHORT_TTL.minusSeconds(backupAgeSeconds + 12).toMillis());
+    assertThat(read(KEY).getValue()).isEqualTo(OLD);
+    // Timestamps that are ahead lose 10%.
+    cluster.advanceMillis(28_000);
+    assertThat(read(KEY).getKind()).isEqualTo(RecordKind.ABSENT);
   }
 
   @Test
@@ -442,33 +495,6 @@ class ClockJumpTest extends Scenario {
     cluster.advanceMillis(120_000);
 
     startCommit(id, add(KEY, 1)).awaitCommit();
-  }
-
-  @Test
-  void restoredValueWithFutureTimestampExpiresInTime() {
-    long snapshot = takeSnapshot() + Timestamps.toInterval(JUMP);
-    var value =
-        KeyRecord.newBuilder()
-            .setKey(KEY)
-            .setKind(RecordKind.VALUE)
-            .setValue(OLD)
-            .setVersion(
-                Versions.ofTimestamp(snapshot - Timestamps.toInterval(Duration.ofSeconds(5))))
-            .setExpiresAt(snapshot + Timestamps.toInterval(Duration.ofSeconds(20)));
-    runRestore(RestoreRequest.newBuilder().setBeginSnapshot(snapshot));
-    runRestore(RestoreRequest.newBuilder().setLoad(BackupPage.newBuilder().addRecords(value)));
-    // The first describe request makes the oracle skip past snapshot.
-    var describe = MaintenanceRequest.newBuilder().setDescribe(true);
-    startMaintenance(PARTICIPANT, describe).awaitResponse();
-    cluster.advanceMillis(50);
-    long horizon = runMaintenance(PARTICIPANT, describe).getOracleTimestamp();
-    runRestore(
-        RestoreRequest.newBuilder().setFinish(RestoreFinish.newBuilder().setHorizon(horizon)));
-    assertThat(read(KEY).getValue()).isEqualTo(OLD);
-    cluster.advanceMillis(40_000);
-    RecordKind kind = read(KEY).getKind();
-
-    KnownBug.expectFailure("P633", "ABSENT", () -> assertThat(kind).isEqualTo(RecordKind.ABSENT));
   }
 
   @Test
@@ -543,6 +569,57 @@ class ClockJumpTest extends Scenario {
     oracle.replicas.forEach(TestReplica::restartStateMachine);
     oracle.replaceLeader();
     cluster.advanceMillis(3_000);
+  }
+
+  private void runFault(ClockFault fault) {
+    boolean isBehind =
+        fault == ClockFault.BEHIND_AT_START || fault == ClockFault.BEHIND_AT_START_AND_RESTARTED;
+    restartOracle(isBehind ? Duration.ZERO : JUMP);
+    cluster.advanceMillis(CONFIRMATION_MILLIS, LONG_TICK_NANOS);
+    if (fault == ClockFault.AHEAD_AT_START) {
+      restartOracle(JUMP);
+      restartOracle(JUMP.negated());
+    } else {
+      if (fault != ClockFault.NONE) {
+        cluster.stepWallClock(isBehind ? JUMP : JUMP.negated());
+      }
+      cluster.advanceMillis(6_000);
+    }
+  }
+
+  /** Returns 3 s after the commit. */
+  private KeyRecord writeValueAfterFault(ClockFault fault) {
+    runFault(fault);
+    commit(HOME, put(KEY, OLD, ANY, SHORT_TTL));
+    if (fault == ClockFault.BEHIND_AT_START_AND_RESTARTED) {
+      restartOracle(Duration.ZERO);
+    } else {
+      cluster.advanceMillis(3_000);
+    }
+    return read(KEY);
+  }
+
+  private ExpiryDates fetchExpiryDates() {
+    return ExpiryDates.fromState(
+        runMaintenance(PARTICIPANT, MaintenanceRequest.newBuilder().setDescribe(true)));
+  }
+
+  private void restoreValue(KeyRecord value, long snapshot, ExpiryDates sourceDates) {
+    runRestore(RestoreRequest.newBuilder().setBeginSnapshot(snapshot));
+    runRestore(RestoreRequest.newBuilder().setLoad(BackupPage.newBuilder().addRecords(value)));
+    // The first attempt of each of these two requests can make the oracle skip.
+    var describe = MaintenanceRequest.newBuilder().setDescribe(true);
+    startMaintenance(PARTICIPANT, describe).awaitResponse();
+    cluster.advanceMillis(50);
+    var finish =
+        RestoreFinish.newBuilder()
+            .setHorizon(runMaintenance(PARTICIPANT, describe).getOracleTimestamp());
+    sourceDates.addToFinish(finish, fetchExpiryDates());
+    var restore = RestoreRequest.newBuilder().setBackupId("backup").setFinish(finish);
+    startMaintenance(PARTICIPANT, MaintenanceRequest.newBuilder().setRestore(restore))
+        .awaitResponse();
+    cluster.advanceMillis(50);
+    runRestore(restore);
   }
 
   private void runRestore(RestoreRequest.Builder restore) {

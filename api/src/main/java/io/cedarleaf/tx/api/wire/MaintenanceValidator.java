@@ -17,6 +17,7 @@ import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
+import io.cedarleaf.tx.api.proto.ClockJump;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -26,6 +27,7 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.PageRequest;
 import io.cedarleaf.tx.api.proto.PinRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
@@ -90,12 +92,7 @@ public final class MaintenanceValidator {
         checkLimit("begin_snapshot", restore.getBeginSnapshot(), MAX_RESTORED_TIMESTAMP);
       }
       case LOAD -> validatePage(restore.getLoad());
-      case FINISH -> {
-        checkKnownFields("finish", restore.getFinish());
-        checkPositive("horizon", restore.getFinish().getHorizon());
-        checkNotNegative("outcome_horizon_millis", restore.getFinish().getOutcomeHorizonMillis());
-        validateRetention(restore.getFinish().getRetentionSeconds());
-      }
+      case FINISH -> validateFinish(restore.getFinish());
       case FOLLOW -> {
         checkKnownFields("follow", restore.getFollow());
         checkPositive("timestamp", restore.getFollow().getTimestamp());
@@ -110,6 +107,22 @@ public final class MaintenanceValidator {
       }
       case CANCEL, RESUME -> {}
       case BODY_NOT_SET -> throw createInvalid("restore has no body");
+    }
+  }
+
+  private static void validateFinish(RestoreFinish finish) {
+    checkKnownFields("finish", finish);
+    checkPositive("horizon", finish.getHorizon());
+    checkNotNegative("outcome_horizon_millis", finish.getOutcomeHorizonMillis());
+    validateRetention(finish.getRetentionSeconds());
+    checkNotNegative("min_timestamp", finish.getMinTimestamp());
+    checkLimit("min_timestamp", finish.getMinTimestamp(), MAX_RESTORED_TIMESTAMP);
+    checkLimit(
+        "inherited_jumps count", finish.getInheritedJumpsCount(), Limits.MAX_INHERITED_JUMP_COUNT);
+    for (ClockJump jump : finish.getInheritedJumpsList()) {
+      checkKnownFields("inherited_jumps", jump);
+      checkNotNegative("end_timestamp", jump.getEndTimestamp());
+      checkLimit("end_timestamp", jump.getEndTimestamp(), finish.getHorizon());
     }
   }
 

@@ -1,28 +1,73 @@
 package io.cedarleaf.tx.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.DateCorrection;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import io.cedarleaf.tx.transaction.timestamp.Lifetimes;
 import io.cedarleaf.tx.transaction.timestamp.TimestampDates;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Dates the timestamps of an {@link Archive}. Each {@link DateCorrection} of the cluster is an
- * empty file, whose name has the fields.
+ * empty file, whose name has the fields. One more file has the latest history, for {@link
+ * ExpiryDates}.
  */
 final class ArchiveDates {
   private static final String DIRECTORY = "dates/";
+  private static final String HISTORY_NAME = DIRECTORY + "history";
+  private static final int MAX_HISTORY_BYTES = 64 << 10;
   private static final Pattern NAME_PATTERN =
       Pattern.compile("([0-8]\\d{18})-([0-8]\\d{18}|-[0-8]?\\d{18})-([0-8]\\d{18})-([0-8]\\d{18})");
 
   /** The cluster's latest history. Read by the pruner's thread. */
   private volatile Lifetimes lifetimes = new Lifetimes(ClockHistory.getDefaultInstance(), 0);
+
+  private ClockHistory writtenHistory = ClockHistory.getDefaultInstance();
+
+  /** Returns null if the cluster has had no history. */
+  static @Nullable ClockHistory readHistory(Target target) throws IOException {
+    byte[] content = target.readFile(HISTORY_NAME, MAX_HISTORY_BYTES);
+    if (content == null) {
+      return null;
+    }
+    ClockHistory history = decodeHistory(new String(content, UTF_8));
+    if (history == null) {
+      throw new CommandException(
+          target.formatPath(HISTORY_NAME)
+              + " is damaged; a restart of the backup writes it again. If you delete it instead, values can expire early or late by the errors of the cluster's clocks");
+    }
+    return history;
+  }
+
+  /** Returns a CRC-32C and the message in Base64. */
+  static String encodeHistory(ClockHistory history) {
+    byte[] bytes = history.toByteArray();
+    return Hashing.crc32c().hashBytes(bytes) + " " + Base64.getEncoder().encodeToString(bytes);
+  }
+
+  /** Returns null unless text is a result of encodeHistory. */
+  static @Nullable ClockHistory decodeHistory(String text) {
+    try {
+      byte[] bytes = Base64.getDecoder().decode(text.substring(text.indexOf(' ') + 1));
+      return text.startsWith(Hashing.crc32c().hashBytes(bytes) + " ")
+          ? ClockHistory.parseFrom(bytes)
+          : null;
+    } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+      return null;
+    }
+  }
 
   /** Returns the highest timestamp up to date. Throws if wrong clocks have left that unknown. */
   static long findTimestamp(Target target, long date) throws IOException {
@@ -50,13 +95,19 @@ final class ArchiveDates {
     return TimestampDates.findTimestamp(history.build(), date);
   }
 
-  /** Adds the new corrections in state, the reply to a describe request, to target. */
+  /** Adds what is new in state, the reply to a describe request, to target. */
   void recordHistory(Target target, MaintenanceState state) throws IOException {
     List<DateCorrection> recorded = lifetimes.history().getCorrectionsList();
     for (DateCorrection correction : state.getClockHistory().getCorrectionsList()) {
       if (!recorded.contains(correction)) {
         target.writeFile(DIRECTORY + formatName(correction), "");
       }
+    }
+    ClockHistory history = ExpiryDates.fromState(state).getHistory();
+    // Without a lifetime_timestamp, the leader has not received the history yet.
+    if (state.getLifetimeTimestamp() != 0 && !history.equals(writtenHistory)) {
+      target.writeFile(HISTORY_NAME, encodeHistory(history));
+      writtenHistory = history;
     }
     // A node of release 0.8.0 sends no history.
     lifetimes =

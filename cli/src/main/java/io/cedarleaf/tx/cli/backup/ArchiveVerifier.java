@@ -24,6 +24,7 @@ final class ArchiveVerifier {
 
   /** Throws at the first file that is damaged or missing. */
   void verifyFiles() throws IOException, InterruptedException {
+    var _ = ArchiveDates.readHistory(archive.target());
     ArchiveContent content = archive.listContent();
     while (true) {
       try {

@@ -17,6 +17,7 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,11 +129,39 @@ final class ClusterConnection implements AutoCloseable {
         .getOracleTimestamp();
   }
 
+  /** Returns the dates of expiry of the values, which all shards share. */
+  ExpiryDates fetchExpiryDates(int shard) throws InterruptedException {
+    return ExpiryDates.fromState(describeWithHistory(shard));
+  }
+
+  /** Waits until the shard's leader has received the oracle's clock history. */
+  MaintenanceState describeWithHistory(int shard) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      MaintenanceState state =
+          executeMaintenance(shard, MaintenanceRequest.newBuilder().setDescribe(true))
+              .getMaintenanceState();
+      // A node of release 0.8.0 sends no history.
+      if (!state.hasClockHistory() || state.getLifetimeTimestamp() != 0) {
+        return state;
+      }
+      if (hasTimedOut(startNanos)) {
+        throw new OutageException("shard %d has not received the clock history".formatted(shard));
+      }
+      Thread.sleep(RETRY_DELAY_MILLIS);
+    }
+  }
+
+  /** Returns whether the cluster had finalized version 2 when this connection was opened. */
+  boolean hasVersion2() {
+    return map.getVersions().getActive() >= ClusterVersionNumbers.VERSION_2;
+  }
+
   /**
    * Returns what orders a change after those of earlier commands, or 0 before cluster version 2.
    */
   long fetchObservedTimestamp() throws InterruptedException {
-    return map.getVersions().getActive() >= ClusterVersionNumbers.VERSION_2 ? fetchTimestamp() : 0;
+    return hasVersion2() ? fetchTimestamp() : 0;
   }
 
   Request createRequest(int shard, MaintenanceRequest request) {

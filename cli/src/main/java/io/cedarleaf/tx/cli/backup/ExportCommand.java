@@ -9,6 +9,7 @@ import io.cedarleaf.tx.cli.common.OutputOptions;
 import io.cedarleaf.tx.server.json.JsonRecords;
 import io.cedarleaf.tx.server.json.JsonResponses;
 import io.cedarleaf.tx.storage.file.StrictFiles;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -64,7 +65,8 @@ public final class ExportCommand implements Callable<Integer> {
         throws IOException, InterruptedException;
   }
 
-  private record Source(long timestamp, int shardCount, int threadCount, ShardReader reader) {}
+  private record Source(
+      long timestamp, ExpiryDates dates, int shardCount, int threadCount, ShardReader reader) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -82,6 +84,7 @@ public final class ExportCommand implements Callable<Integer> {
         exportRecords(
             new Source(
                 point.timestamp,
+                point.readExpiryDates(),
                 point.getShardCount(),
                 Manifest.READ_THREAD_COUNT,
                 point::readShard));
@@ -97,7 +100,11 @@ public final class ExportCommand implements Callable<Integer> {
           };
       exportRecords(
           new Source(
-              snapshot.getTimestamp(), connection.getShardCount(), connection.parallelism, reader));
+              snapshot.getTimestamp(),
+              connection.fetchExpiryDates(0),
+              connection.getShardCount(),
+              connection.parallelism,
+              reader));
     }
     return 0;
   }
@@ -153,19 +160,29 @@ public final class ExportCommand implements Callable<Integer> {
         source.threadCount,
         shard -> {
           var writer = new LineWriter(stream, progress, largeLogPermit);
-          source.reader.readShard(shard, page -> writer.acceptPage(selectRecords(page)));
+          source.reader.readShard(
+              shard, page -> writer.acceptPage(selectRecords(page, source.dates)));
           progress.finishShard();
           return shard;
         });
   }
 
-  private BackupPage selectRecords(BackupPage page) {
+  private BackupPage selectRecords(BackupPage page, ExpiryDates dates) {
     return BackupPage.newBuilder()
         .addAllRecords(
             page.getRecordsList().stream()
                 .filter(record -> record.getKey().getPartition().startsWith(partitionPrefix))
+                .map(record -> convertExpiry(record, dates))
                 .toList())
         .build();
+  }
+
+  private static KeyRecord convertExpiry(KeyRecord keyRecord, ExpiryDates dates) {
+    if (keyRecord.getExpiresAt() == 0) {
+      return keyRecord;
+    }
+    long date = dates.computeDate(keyRecord.getVersion().getTimestamp(), keyRecord.getExpiresAt());
+    return keyRecord.toBuilder().setExpiresAt(date).build();
   }
 
   /** Formats one shard's pages. Holds the parts of a log until its oldest has arrived. */

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -84,9 +85,10 @@ final class FullBackupWriter {
             .sorted(Comparator.comparingInt(ShardResult::shard))
             .toList();
     List<MaintenanceState> states = results.stream().map(ShardResult::state).toList();
+    ExpiryDates dates = connection.fetchExpiryDates(shards.getLast());
     var manifest =
         new Manifest(
-            Manifest.FORMAT_VERSION,
+            dates.shiftsDates() ? Manifest.HISTORY_FORMAT_VERSION : Manifest.FORMAT_VERSION,
             connection.map.getClusterId(),
             startTime.toString(),
             Long.toString(snapshot.getTimestamp()),
@@ -96,7 +98,8 @@ final class FullBackupWriter {
                 .max()
                 .orElseThrow(),
             results.stream().map(ShardResult::file).toList(),
-            skippedValues.createSummary());
+            skippedValues.createSummary(),
+            dates.shiftsDates() ? ArchiveDates.encodeHistory(dates.getHistory()) : null);
     manifest.write(directory);
     return manifest;
   }

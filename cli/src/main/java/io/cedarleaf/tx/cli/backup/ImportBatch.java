@@ -294,17 +294,17 @@ final class ImportBatch {
 
   /** Returns whether stored is the source of the line, or the result of its import. */
   private boolean matchesExpiry(KeyRecord stored, long lineExpiresAt) {
-    long lead = clock.computeLead(stored.getVersion().getTimestamp());
-    return isExpiryDelay(stored.getExpiresAt(), lineExpiresAt)
-        || (stored.getExpiresAt() != 0
-            && isExpiryDelay(stored.getExpiresAt() - lead, lineExpiresAt));
-  }
-
-  private static boolean isExpiryDelay(long storedExpiresAt, long lineExpiresAt) {
-    Duration delay =
-        Duration.between(
-            CommitTimes.toInstant(lineExpiresAt), CommitTimes.toInstant(storedExpiresAt));
-    return EXPIRY_DELAYS.contains(delay);
+    if (stored.getExpiresAt() == 0 || lineExpiresAt == 0) {
+      return stored.getExpiresAt() == lineExpiresAt;
+    }
+    // The date drifts while the timestamps approach the clocks.
+    long firstDate = stored.getExpiresAt() - clock.computeLead(stored.getVersion().getTimestamp());
+    long currentDate = clock.computeExpiryDate(stored);
+    long nearestDate =
+        Math.clamp(
+            lineExpiresAt, Math.min(firstDate, currentDate), Math.max(firstDate, currentDate));
+    return EXPIRY_DELAYS.contains(
+        Duration.between(CommitTimes.toInstant(lineExpiresAt), CommitTimes.toInstant(nearestDate)));
   }
 
   /** A read of a lost value returns no version. */

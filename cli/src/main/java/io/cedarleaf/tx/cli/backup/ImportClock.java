@@ -1,12 +1,12 @@
 package io.cedarleaf.tx.cli.backup;
 
-import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import io.cedarleaf.tx.transaction.timestamp.TimestampDates;
 
 /** The cluster's current date, which no wall clock of this machine can shift. Thread-safe. */
@@ -14,7 +14,7 @@ final class ImportClock {
   private static final long MAX_SAMPLE_AGE_NANOS = 10_000_000_000L;
 
   private final ClusterConnection connection;
-  private ClockHistory history = ClockHistory.getDefaultInstance();
+  private ExpiryDates dates = new ExpiryDates(ClockHistory.getDefaultInstance(), 0);
   private long sampledTimestamp;
   private long sampleNanos;
 
@@ -33,10 +33,15 @@ final class ImportClock {
     return timestamp - computeLead(timestamp);
   }
 
-  /** Returns how far timestamp was ahead of the cluster's clocks, or 0. */
+  /** Returns how far timestamp was ahead of the cluster's clocks. Negative if it was behind. */
   synchronized long computeLead(long timestamp) {
     // mutation import-timestamp-lead: replace statement with `return 0;`
-    return Math.max(0, TimestampDates.computeLead(history, timestamp));
+    return TimestampDates.computeLead(dates.getHistory(), timestamp);
+  }
+
+  /** Returns the date that an export would have for stored, which has a time to live. */
+  synchronized long computeExpiryDate(KeyRecord stored) {
+    return dates.computeDate(stored.getVersion().getTimestamp(), stored.getExpiresAt());
   }
 
   private void takeSample(Key key) throws InterruptedException {
@@ -50,14 +55,8 @@ final class ImportClock {
             .getSnapshot();
     sampleNanos = System.nanoTime();
     // Release 0.8.0 has no history, and demands the admin right for the request.
-    if (connection.map.getVersions().getActive() >= ClusterVersionNumbers.VERSION_2) {
-      history =
-          connection
-              .executeMaintenance(
-                  connection.getShardMap().getShard(key.getPartition()),
-                  MaintenanceRequest.newBuilder().setDescribe(true))
-              .getMaintenanceState()
-              .getClockHistory();
+    if (connection.hasVersion2()) {
+      dates = connection.fetchExpiryDates(connection.getShardMap().getShard(key.getPartition()));
     }
   }
 }

@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
+import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.common.OutputOptions;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param outcomeHorizonMillis outcomes of IDs created before this Unix time may have been purged
  * @param files in shard order
  * @param skippedValues null unless the backup omits lost values
+ * @param clockHistory null unless the source's dates of expiry differ from expires_at
  */
 record Manifest(
     int formatVersion,
@@ -34,9 +37,13 @@ record Manifest(
     long retentionSeconds,
     long outcomeHorizonMillis,
     List<PageFile.Summary> files,
-    @JsonInclude(JsonInclude.Include.NON_NULL) SkippedValues.@Nullable Summary skippedValues) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) SkippedValues.@Nullable Summary skippedValues,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clockHistory) {
   /** Version 2 added skippedValues, and version 3 trimmed logs and abort times. */
   static final int FORMAT_VERSION = 3;
+
+  /** Only for a backup with clockHistory, so that release 0.8.0 reads all others. */
+  static final int HISTORY_FORMAT_VERSION = 4;
 
   static final String FILE_NAME = "manifest.json";
   static final int READ_THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -76,10 +83,10 @@ record Manifest(
       if (!(tree instanceof ObjectNode object) || !version.isInt()) {
         throw new CommandException(file + " is damaged: it has no format_version");
       }
-      if (version.asInt() < 1 || version.asInt() > FORMAT_VERSION) {
+      if (version.asInt() < 1 || version.asInt() > HISTORY_FORMAT_VERSION) {
         throw new CommandException(
             "%s has format_version %s; this program reads versions 1 to %d"
-                .formatted(file, version, FORMAT_VERSION));
+                .formatted(file, version, HISTORY_FORMAT_VERSION));
       }
       String backupId = object.path(ID_FIELD).asString("");
       object.remove(ID_FIELD);
@@ -120,7 +127,17 @@ record Manifest(
     if (skippedValues != null) {
       text.append(" %s %s".formatted(skippedValues.count(), skippedValues.keys()));
     }
+    if (clockHistory != null) {
+      text.append(' ').append(clockHistory);
+    }
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32);
+  }
+
+  ClockHistory decodeHistory() {
+    // backup_id has verified the text.
+    return clockHistory == null
+        ? ClockHistory.getDefaultInstance()
+        : requireNonNull(ArchiveDates.decodeHistory(clockHistory));
   }
 
   /** Reads every file, and throws at the first damage. */

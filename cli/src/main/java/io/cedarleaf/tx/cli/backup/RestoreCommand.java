@@ -101,6 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
         RestoreFinish.newBuilder()
             .setOutcomeHorizonMillis(manifest.outcomeHorizonMillis())
             .setRetentionSeconds(manifest.retentionSeconds()),
+        point.readExpiryDates(),
         loadedStates);
   }
 }

@@ -7,9 +7,11 @@ import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.NoSuchFileException;
@@ -124,6 +126,12 @@ final class RestorePoint implements AutoCloseable {
 
   boolean isFullBackup() {
     return archive == null;
+  }
+
+  /** An archive's history also has the corrections of the clocks since the full backup. */
+  ExpiryDates readExpiryDates() throws IOException {
+    ClockHistory history = archive == null ? null : ArchiveDates.readHistory(archive.target());
+    return new ExpiryDates(history == null ? manifest.decodeHistory() : history, timestamp);
   }
 
   int getShardCount() {

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.wire.MaintenanceValidator;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -51,9 +52,16 @@ final class Restorer {
   }
 
   /** Resumes the service of the shards, as in sendToLoadedShards, or throws. */
-  void finishRestore(RestoreFinish.Builder finish, List<MaintenanceState> loadedStates)
+  void finishRestore(
+      RestoreFinish.Builder finish, ExpiryDates sourceDates, List<MaintenanceState> loadedStates)
       throws IOException, InterruptedException {
     finish.setHorizon(connection.describeShards().getFirst().getOracleTimestamp());
+    MaintenanceState state = connection.describeWithHistory(0);
+    if (state.hasLossTerm()) {
+      // This omits inherited_jumps, which shard 0 has if it has finished already.
+      sourceDates.addToFinish(
+          finish, new ExpiryDates(state.getClockHistory(), state.getLifetimeTimestamp()));
+    }
     if (!sendToLoadedShards(RestoreRequest.newBuilder().setFinish(finish), loadedStates).stream()
         .allMatch(this::isFinished)) {
       throw new CommandException("a shard has lost loaded data; run the command again");

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
+import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StandbyStart;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.transaction.maintenance.ChangeWindow;
+import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -87,6 +89,15 @@ final class Standby {
     checkLoaded();
     Restorer restorer = createRestorer();
     checkNotPassed(maxTimestamp);
+    ClockHistory history =
+        requireNonNullElse(
+            ArchiveDates.readHistory(archive.target()), ClockHistory.getDefaultInstance());
+    if (!isPromoted()
+        && !connection.hasVersion2()
+        && new ExpiryDates(history, findHighestTimestamp()).shiftsDates()) {
+      throw new CommandException(
+          "the primary's clocks were wrong, and a standby at cluster version 1 would expire its values at other times; run 'cedartx cluster upgrade finalize' on the standby first");
+    }
     // Shard 0 decides, but an accepted data loss can undo that there alone.
     long end = findMaximum(MaintenanceState::getPromotionTimestamp);
     if (end == 0) {
@@ -125,7 +136,7 @@ final class Standby {
     states = restorer.sendToAllShards(proposal.setPromoteTimestamp(timestamp));
     applyUpTo(timestamp);
     checkLoaded();
-    restorer.finishRestore(RestoreFinish.newBuilder(), states);
+    restorer.finishRestore(RestoreFinish.newBuilder(), new ExpiryDates(history, timestamp), states);
     return timestamp;
   }
 

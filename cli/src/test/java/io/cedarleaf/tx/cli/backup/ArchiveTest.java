@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Range;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.CommitTimes;
 import io.cedarleaf.tx.api.EntryPositions;
@@ -36,6 +37,7 @@ import io.cedarleaf.tx.client.RequestInterceptor;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.maintenance.ChangeWindow;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -438,7 +440,10 @@ class ArchiveTest {
             List<MaintenanceState> states = new ArrayList<>(restorer.loadPoint(point, directory));
             states.set(1, states.get(1).toBuilder().setLossTerm(1).build());
 
-            assertThatThrownBy(() -> restorer.finishRestore(RestoreFinish.newBuilder(), states))
+            assertThatThrownBy(
+                    () ->
+                        restorer.finishRestore(
+                            RestoreFinish.newBuilder(), point.readExpiryDates(), states))
                 .hasMessageContaining("run the command again");
             assertThat(connection.describeShards().get(1).getRestoring()).isTrue();
           }
@@ -560,6 +565,45 @@ class ArchiveTest {
     } finally {
       cluster.kill();
     }
+  }
+
+  /** The primary's clocks step 8 h forward once the standby has a value with a TTL of 2 h. */
+  @Test
+  void copiesKeepTheDateOfExpiryOfLaggingTimestamps() throws Exception {
+    long hour = Timestamps.toInterval(Duration.ofHours(1));
+    runOnNewCluster(
+        connection -> {
+          long date = connection.fetchTimestamp();
+          long version = date - 8 * hour;
+          Change.Builder put =
+              Change.newBuilder()
+                  .setOperation(Operation.PUT)
+                  .setKey(Steps.key("p", "session"))
+                  .setExpiresAt(version + 2 * hour);
+          writeChanges(105, version + 2, createTransaction(version, put));
+          createStandby(connection).loadShards(directory);
+          var state = MaintenanceState.newBuilder().setLifetimeTimestamp(version + 2);
+          state
+              .getClockHistoryBuilder()
+              .addCorrectionsBuilder()
+              .setTimestamp(version + 2)
+              .setLeadInterval(-8 * hour);
+          new ArchiveDates().recordHistory(archive.target(), state.build());
+          createStandby(connection).promoteCluster(null);
+
+          Path exported = directory.resolve("exported");
+          runCommand("export", exported, "--from", path, "--json").parseJson();
+          assertThat(exported).content().contains(Long.toString(date + 2 * hour));
+          // A backup of the promoted cluster has the history too.
+          Path backup = directory.resolve("backup");
+          new FullBackupWriter(
+                  connection, RateLimiter.create(1e9), false, new PrintWriter(Writer.nullWriter()))
+              .writeBackup(_ -> new DirectoryTarget(backup));
+          try (var point = RestorePoint.selectPoint(new DirectoryTarget(backup), null)) {
+            assertThat(point.readExpiryDates().computeDate(version, put.getExpiresAt()))
+                .isBetween(date + hour + hour * 9 / 10, date + 2 * hour + hour / 10);
+          }
+        });
   }
 
   private Standby createStandby(ClusterConnection connection) {
@@ -892,6 +936,7 @@ class ArchiveTest {
               0,
               0,
               List.of(writer.finishFile()),
+              null,
               null)
           .write(target);
     }

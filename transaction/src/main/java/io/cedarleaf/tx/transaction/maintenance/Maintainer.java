@@ -122,11 +122,11 @@ public final class Maintainer {
       case READ_PAGE -> readPage(request.getReadPage(), slots, responder);
       case RESTORE -> {
         RestoreRequest restore = request.getRestore().toBuilder().clearExpectedLossTerm().build();
-        if (!hasVersion2() && (restore.hasResume() || restore.getPromotionEpoch() != 0)) {
+        if (!hasVersion2() && needsVersion2(restore)) {
           leadership.sendRefusal(
               responder,
               RefusalCode.UNAVAILABLE,
-              "resume and promotion_epoch need cluster version 2; finalize the upgrade");
+              "resume, promotion_epoch, inherited_jumps and min_timestamp need cluster version 2; finalize the upgrade");
         } else if (hasLostPages(request.getRestore())) {
           sendConfirmedState(responder);
         } else if (restore.hasBeginSnapshot()) {
@@ -175,6 +175,13 @@ public final class Maintainer {
 
   private boolean hasVersion2() {
     return leadership.log.getGroupVersion() >= ClusterVersionNumbers.VERSION_2;
+  }
+
+  private static boolean needsVersion2(RestoreRequest request) {
+    return request.hasResume()
+        || request.getPromotionEpoch() != 0
+        || request.getFinish().getInheritedJumpsCount() > 0
+        || request.getFinish().getMinTimestamp() != 0;
   }
 
   /** A recovery ends this leader's term, so the result holds for what it proposes later. */
@@ -425,6 +432,19 @@ public final class Maintainer {
           responder,
           RefusalCode.INVALID_ARGUMENT,
           "horizon is %d; expected an oracle timestamp from describe".formatted(horizon));
+      return;
+    }
+    long minTimestamp = request.getFinish().getMinTimestamp();
+    if (oracleTimestamp < minTimestamp
+        && table.isRestoring()
+        && request.getBackupId().equals(table.getState().getBackupId())) {
+      leadership.timestampClient.reportUsedTimestamp(
+          Timestamps.findOracleTimestampAbove(
+              minTimestamp, Timestamps.getResidue(oracleTimestamp)));
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.UNAVAILABLE,
+          "the timestamp oracle has not passed min_timestamp yet");
       return;
     }
     leadership.raiseFloor(oracleTimestamp);

@@ -23,6 +23,7 @@ import io.cedarleaf.tx.transaction.proto.Pin;
 import io.cedarleaf.tx.transaction.proto.ReplayCommand;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.timestamp.Lifetimes;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -58,6 +59,14 @@ public final class MaintenanceTable {
 
   public boolean isFenced() {
     return state.getFenceEpoch() % 2 == 1;
+  }
+
+  /** Returns the lifetimes of this shard's values, which a restore may have shifted. */
+  public Lifetimes addInheritedJumps(Lifetimes lifetimes) {
+    // mutation expiry-inherited-jumps: replace statement with `return lifetimes;`
+    return new Lifetimes(
+        Lifetimes.addJumps(state.getInheritedJumpsList(), lifetimes.history()),
+        lifetimes.nowTimestamp());
   }
 
   /** Returns the age of the standby's position at epochMicros, or 0 if this is no standby. */
@@ -258,7 +267,7 @@ public final class MaintenanceTable {
   }
 
   private void applyFinish(RestoreFinish finish) {
-    state.setRestoring(false);
+    state.setRestoring(false).addAllInheritedJumps(finish.getInheritedJumpsList());
     advanceOutcomeHorizon(finish.getOutcomeHorizonMillis());
     if (finish.hasRetentionSeconds()) {
       state.setRetentionSeconds(finish.getRetentionSeconds());

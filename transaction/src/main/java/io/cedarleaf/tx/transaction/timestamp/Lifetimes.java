@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.ClockJump;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Decides which lifetimes have ended at nowTimestamp. Timestamps can jump without any time passing,
@@ -23,7 +24,16 @@ public record Lifetimes(ClockHistory history, long nowTimestamp) {
         excludedInterval += jump.getExcludedInterval();
       }
     }
-    return deadline <= nowTimestamp - excludedInterval;
+    return deadline <= nowTimestamp - Math.max(0, excludedInterval);
+  }
+
+  /** Returns history, preceded by the jumps that a shard has inherited from a restore's source. */
+  public static ClockHistory addJumps(List<ClockJump> inheritedJumps, ClockHistory history) {
+    return history.toBuilder()
+        .clearJumps()
+        .addAllJumps(inheritedJumps)
+        .addAllJumps(history.getJumpsList())
+        .build();
   }
 
   /** Returns a timestamp, or 0, up to which all timestamps have at least the given age. */

@@ -6,7 +6,7 @@ Nodes halted at their first failed write, with no refusal before it. They could 
 
 ## Options
 
-Only the last was built.
+The last was built first, and the third [later](#one-full-disk).
 
 | Option | Verdict |
 |---|---|
@@ -50,6 +50,27 @@ at once, into the last 12 to 25 MiB, beside a compaction. Three changes followed
 | One fell to 8.5 MiB, before it recovered | The collectors kept adding markers to the compaction that did not fit | They wait while less than a quarter of the reserve would remain beside it |
 
 With all of these, the values of 200 bytes were deleted and their space freed in 146 s.
+
+## One full disk
+
+Refusing by the worst voter made one disk an outage of all its shards ([H840](bugs/H840-one-full-disk-stops-writes.md)). The objection to continuing without it was that disks of one size fill together. That holds only if the others are nearly full too.
+
+| Option | Verdict |
+|---|---|
+| Refuse by the majority's worst disk | Not built. With equal disks, the one that is half a reserve ahead would miss the deletes, and need snapshots |
+| Ignore a full voter while the others have a minute left | Not built. It needs no new field, but the time depends on the write rate, so a burst would bring the refusals back |
+| Ignore it while a majority has two reserves available | Built. Disks that fill together behave as before |
+
+Continuing had four consequences, all found by reading:
+
+| Consequence | Rule |
+|---|---|
+| An exhausted follower took every record below 4 KiB, since its shard refused writes. Small saves would now fill it | While the shard continues, every data entry counts against the allowance, and as at least one block |
+| The leader would resend 4 MiB of dropped entries after each heartbeat | One message every 2 s |
+| The follower answers heartbeats, so the leader kept its log for it up to the size limit | It retains the log no longer than a dead node |
+| A follower that is full of its own data never receives the deletes | The snapshot that follows the truncation erases its rows first. An offer holds one of the sender's four transfers for 30 s, so it is repeated only every 5 minutes while the disk stays exhausted |
+
+Erasing only if the snapshot is smaller than the replica would keep the outdated copy on a disk that another program has filled. No replica knows its size without reading all its rows, so that was not built.
 
 ## Not covered
 

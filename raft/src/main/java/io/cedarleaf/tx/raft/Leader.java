@@ -198,7 +198,8 @@ final class Leader {
   long getReplicatedIndex() {
     long index = log.getCommitIndex();
     for (Replicator replicator : peers.getReplicators()) {
-      if (replicator.isResponsive()) {
+      // mutation raft-full-disk-log: delete `&& !replicator.lacksSpaceForBacklog()`
+      if (replicator.isResponsive() && !replicator.lacksSpaceForBacklog()) {
         index = Math.min(index, replicator.getMatchIndex());
       }
     }

@@ -216,8 +216,10 @@ final class MembershipPlanner {
     Replicator replicator = peers.getReplicator(voterId);
     // mutation raft-blocked-disk-quorum: delete `&& (!replicator.isResponsive() ||
     // !replicator.isDiskBlocked() || canCommitWithout(voterId))`
+    // mutation raft-full-disk-early-demotion: delete `|| replicator.lacksSpaceForBacklog()`
     return replicator != null
-        && replicator.getAbsentTicks() >= state.options.demotionTicks()
+        && (replicator.getAbsentTicks() >= state.options.demotionTicks()
+            || replicator.lacksSpaceForBacklog())
         && state.getVoterIds().size() > MIN_VOTER_COUNT
         && (!replicator.isResponsive() || !replicator.isDiskBlocked() || canCommitWithout(voterId));
   }

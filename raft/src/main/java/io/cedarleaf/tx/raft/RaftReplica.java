@@ -228,7 +228,8 @@ public final class RaftReplica {
 
   /**
    * Tells a leader whether nodeId may refuse entries for lack of disk space. If so, that voter is
-   * demoted once it has lacked committed entries, without progress, for demotionTicks.
+   * demoted once it has lacked committed entries, without progress, for demotionTicks, or at once
+   * if it misses their retransmission too.
    */
   public void reportDiskExhausted(int nodeId, boolean isExhausted) {
     Replicator replicator = getReplicator(nodeId);

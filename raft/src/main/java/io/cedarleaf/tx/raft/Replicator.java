@@ -24,6 +24,12 @@ final class Replicator {
   private static final int MAX_REQUEST_ENTRY_COUNT =
       AppendRequestEncoder.EntriesEncoder.countMaxValue();
 
+  /** Between two transmissions of entries that a peer drops for lack of space. */
+  private static final int DROPPED_ENTRY_RETRY_TICKS = 200;
+
+  /** A snapshot's erasure may free an exhausted disk. Until then, the peer drops the chunks. */
+  private static final int EXHAUSTED_SNAPSHOT_RETRY_TICKS = 30_000;
+
   private final ReplicaState state;
   private final RaftOptions options;
   private final RaftLog log;
@@ -56,6 +62,11 @@ final class Replicator {
   private boolean diskBlocked;
   private boolean sendingSnapshot;
   private long nextSnapshotTick;
+  private long nextExhaustedSnapshotTick;
+  private long lastRewindIndex;
+  // An entry that the peer has missed twice in a row while its disk was exhausted.
+  private long droppedIndex;
+  private long nextRetryTick;
 
   Replicator(ReplicaState state, int targetId, long nonce, LongSupplier epochSource) {
     this.state = state;
@@ -141,6 +152,10 @@ final class Replicator {
 
   void setDiskExhausted(boolean isExhausted) {
     diskExhausted = isExhausted;
+    if (!isExhausted) {
+      droppedIndex = 0;
+      nextExhaustedSnapshotTick = 0;
+    }
   }
 
   void setDiskBlocked(boolean isBlocked) {
@@ -154,6 +169,15 @@ final class Replicator {
   /** Such a peer answers heartbeats, but has failed unless its matchIndex advances. */
   boolean isBehindOnFullDisk() {
     return diskExhausted && matchIndex < log.getCommitIndex();
+  }
+
+  /** Returns whether the peer cannot store the committed log before its disk has more space. */
+  boolean lacksSpaceForBacklog() {
+    return isBehindOnFullDisk() && (isDroppingEntries() || needsSnapshot());
+  }
+
+  private boolean isDroppingEntries() {
+    return droppedIndex > matchIndex;
   }
 
   /** Returns whether the peer is healthy and has been sent the whole committed log. */
@@ -238,17 +262,24 @@ final class Replicator {
     // The delay lets a heartbeat find the peer's new position before another snapshot is sent.
     nextSnapshotTick = state.nowTick + 2L * options.heartbeatTicks();
     heartbeatDue |= installed;
+    if (diskExhausted && !installed) {
+      nextExhaustedSnapshotTick = state.nowTick + EXHAUSTED_SNAPSHOT_RETRY_TICKS;
+    }
   }
 
   void flush(RaftEffects effects, long round, boolean confirming) {
     heartbeatDue |= confirming && round > sentRound;
     if (needsSnapshot()) {
-      if (!sendingSnapshot && isResponsive() && state.nowTick >= nextSnapshotTick) {
+      if (!sendingSnapshot
+          && isResponsive()
+          && state.nowTick >= Math.max(nextSnapshotTick, nextExhaustedSnapshotTick)) {
         sendingSnapshot = true;
         effects.sendSnapshot(targetId, state.getTerm());
       }
-    } else {
-      sendEntries(effects, round);
+    } else if (!isDroppingEntries()) {
+      sendEntries(effects, round, options.maxInflightMessages());
+    } else if (state.nowTick >= nextRetryTick) {
+      sendEntries(effects, round, /* maxRequestCount= */ 1);
     }
     if (heartbeatDue) {
       // mutation chunk-heartbeat: replace `effects.isSending(targetId)` with `false`
@@ -258,10 +289,10 @@ final class Replicator {
     }
   }
 
-  private void sendEntries(RaftEffects effects, long round) {
+  private void sendEntries(RaftEffects effects, long round, int maxRequestCount) {
     // mutation chunk-entry-order: delete `&& !effects.isSending(targetId)`
     while (nextIndex <= log.getLastIndex()
-        && inflightIndexes.size() < options.maxInflightMessages()
+        && inflightIndexes.size() < maxRequestCount
         && inflightBytes < options.maxInflightBytes()
         && !effects.isSending(targetId)) {
       LogEntry entry = reader.peekEntry(nextIndex);
@@ -300,6 +331,12 @@ final class Replicator {
       matchIndex = Math.min(matchIndex, hintIndex);
     }
     nextIndex = Math.max(matchIndex, log.findMatchCandidate(hintIndex, hintTerm)) + 1;
+    // mutation raft-full-disk-retry: replace condition with `false`
+    if (diskExhausted && nextIndex == lastRewindIndex) {
+      droppedIndex = nextIndex;
+      nextRetryTick = state.nowTick + DROPPED_ENTRY_RETRY_TICKS;
+    }
+    lastRewindIndex = nextIndex;
     while (!inflightIndexes.isEmpty() && inflightIndexes.getLast() >= nextIndex) {
       removeInflightRequest(inflightIndexes.size() - 1);
     }

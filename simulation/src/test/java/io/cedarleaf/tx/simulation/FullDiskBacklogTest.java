@@ -12,7 +12,6 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -80,6 +79,9 @@ class FullDiskBacklogTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-full-disk-early-demotion",
+      rule = "A voter without room for its backlog is demoted at once.")
   void servesReadsAfterRestartBesideFollowerWithoutRoomForItsBacklog() {
     startCluster(3, 1);
     MemoryDirectory disk = cluster.getNode(2).getDisk().logs().getFirst();
@@ -98,10 +100,7 @@ class FullDiskBacklogTest extends ScriptedTest {
 
     disk.setForeignBytes(0);
     cluster.waitUntilReady();
-    KnownBug.expectFailure(
-        "H1",
-        "code: UNAVAILABLE",
-        () -> assertThat(response.hasReadResult()).as("%s", response).isTrue());
+    assertThat(response.hasReadResult()).as("%s", response).isTrue();
   }
 
   @Test

@@ -17,11 +17,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shard 0 is on the nodes 0 to 2 and led by node 0. Shard 1 is on the nodes 1 to 3. */
+/**
+ * Disks that fill together: none has the space to continue without another. Shard 0 is on the nodes
+ * 0 to 2 and led by node 0. Shard 1 is on the nodes 1 to 3.
+ */
 class FullDiskTest extends ScriptedTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[20_000]);
   private static final long CAPACITY_BYTES = 10L << 30;
   private static final int LOW_PERCENT = 8;
+  private static final int NO_SPARE_PERCENT = 15;
   private static final int EXHAUSTED_PERCENT = 1;
   private static final int AMPLE_PERCENT = 90;
 
@@ -29,6 +33,7 @@ class FullDiskTest extends ScriptedTest {
   void writeNotes() {
     startCluster(4, 2);
     assertCommitted(execute(createCommit(0, createPut(0, "note-0"), createPut(1, "note-0"))));
+    cluster.getNodes().forEach(node -> setAvailablePercent(node, NO_SPARE_PERCENT));
   }
 
   @ParameterizedTest(name = "nodeId={0}")

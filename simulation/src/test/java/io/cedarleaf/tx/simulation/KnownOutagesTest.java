@@ -130,7 +130,7 @@ class KnownOutagesTest extends ScriptedTest {
     FullDiskTest.setAvailablePercent(cluster.getNode(2), 90);
     cluster.runFor(SECOND.multipliedBy(2));
     commitAdd(0);
-    KnownBug.expectFailure("H17", "code: DISK_FULL", () -> assertCommitted(response));
+    assertCommitted(response);
   }
 
   @Test

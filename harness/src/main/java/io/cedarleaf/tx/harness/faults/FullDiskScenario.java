@@ -84,20 +84,22 @@ final class FullDiskScenario implements AutoCloseable {
         new StringWriter(), "node", "drain", "--node=" + FOLLOWER_ID, "--endpoints", endpoint);
     Path otherFile = mountPoints.get(FOLLOWER_ID).resolve("other-file");
     try (var output = Files.newOutputStream(otherFile)) {
-      while (getAvailablePercent(FOLLOWER_ID) > 20) {
+      while (getAvailablePercent(FOLLOWER_ID) > 3) {
         output.write(new byte[1 << 20]);
       }
     }
-    Queue<String> partitions = fillDisks(clients, TRANSACTION_BYTES);
+    WorkloadReport saves = clients.runSaves(/* rate= */ 500, Duration.ofSeconds(15));
     List<String> problems = cluster.fetchStatus().problems();
     run.addFinding(
-        problems.stream().anyMatch(p -> p.contains(endpoint) && p.contains("disk")),
-        "a follower's disk has %d%% left after %d notes; status says %s",
+        saves.failedSaves() == 0
+            && problems.stream().anyMatch(p -> p.contains(endpoint) && p.contains("disk")),
+        "a follower's disk has %d%% left; %d saves committed and %d failed; status says %s",
         getAvailablePercent(FOLLOWER_ID),
-        partitions.size(),
+        saves.committed(),
+        saves.failedSaves(),
         problems);
     Files.delete(otherFile);
-    CompetingClients.repeatUntilServed(_ -> writeItems(clients, "resumed", TRANSACTION_BYTES));
+    run.injector.waitUntilHealthy();
   }
 
   private void fillAndFreeDisks(CompetingClients clients, int valueBytes)

@@ -86,12 +86,14 @@ public final class ClusterProblems {
         case DISK_SPACE_LOW ->
             problems.add(
                 subject
-                    + "has a nearly full disk, so its shards accept only reads and deletes."
+                    + "has a nearly full disk, so its shards accept only reads and deletes"
+                    + " unless their other replicas have room."
                     + " Enlarge the disk, or delete data.");
         case DISK_SPACE_EXHAUSTED ->
             problems.add(
                 subject
-                    + "has a full disk, so its shards accept only reads. Enlarge the disk, or"
+                    + "has a full disk, so its shards lack a replica, and accept only reads unless"
+                    + " the others have room. Enlarge the disk, or"
                     + " delete other files on it.");
         case DISK_SPACE_AVAILABLE, UNRECOGNIZED -> {}
       }

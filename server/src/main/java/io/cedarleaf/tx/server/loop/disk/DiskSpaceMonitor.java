@@ -10,13 +10,9 @@ import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
-import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.WriteHistory;
 import java.time.Duration;
-import java.util.List;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +43,7 @@ public final class DiskSpaceMonitor {
   private long reserveBytes;
   private long lastAvailableBytes;
   private boolean hasCapacityLimit;
+  private boolean hasSpareSpace = true;
   private long catchUpBytes;
   private double writeBytesPerSecond;
   private long lastWriteRateNanos;
@@ -69,6 +66,11 @@ public final class DiskSpaceMonitor {
 
   public DiskSpace getSpace() {
     return space;
+  }
+
+  /** Returns whether the disk is far enough from full to continue without another voter's. */
+  public boolean hasSpareSpace() {
+    return hasSpareSpace;
   }
 
   /** Excludes the space of the next compaction. */
@@ -134,11 +136,16 @@ public final class DiskSpaceMonitor {
   /**
    * Like {@link #acceptsRecord}, with an allowance for the entries that leaders accepted before
    * they knew of the shortage. Without those, this replica could store no later entry either.
+   *
+   * @param isUnbounded the leader accepts new data, so even small entries would fill the disk
    */
-  public boolean tryAcceptRaftRecord(int sizeBytes) {
-    if (acceptsRecord(sizeBytes)) {
+  public boolean tryAcceptRaftRecord(int recordBytes, boolean isUnbounded) {
+    // mutation disk-full-small-entries: replace `isUnbounded` with `false`
+    if (isUnbounded ? space != DiskSpace.DISK_SPACE_EXHAUSTED : acceptsRecord(recordBytes)) {
       return true;
     }
+    // A sync of the log takes at least one block.
+    int sizeBytes = Math.max(recordBytes, directory.getBlockBytes());
     long allowanceBytes =
         directory.getAvailableBytes() / CATCH_UP_DIVISOR / context.getIdentity().loopCount();
     // mutation disk-full-backlog-limit: replace condition with `false`
@@ -173,6 +180,7 @@ public final class DiskSpaceMonitor {
     } else {
       space = DiskSpace.DISK_SPACE_AVAILABLE;
     }
+    hasSpareSpace = !isStopped(Use.SLACK, !hasSpareSpace);
     if (space != DiskSpace.DISK_SPACE_EXHAUSTED) {
       catchUpBytes = 0;
     }
@@ -186,26 +194,6 @@ public final class DiskSpaceMonitor {
           reserveBytes >> 20);
     }
     return space != previous;
-  }
-
-  /**
-   * Returns the worst shortage among this node and the voterIds that are up, or null without one.
-   */
-  public @Nullable DiskShortage findShortage(
-      List<Integer> voterIds, IntFunction<DiskSpace> spaceByNodeId) {
-    DiskSpace worst = space;
-    int worstId = context.getNodeId();
-    for (int nodeId : voterIds) {
-      DiskSpace reported = spaceByNodeId.apply(nodeId);
-      // mutation disk-full-follower: replace condition with `false`
-      if (reported.getNumber() > worst.getNumber()) {
-        worst = reported;
-        worstId = nodeId;
-      }
-    }
-    return worst == DiskSpace.DISK_SPACE_AVAILABLE
-        ? null
-        : new DiskShortage(worstId, worst == DiskSpace.DISK_SPACE_EXHAUSTED);
   }
 
   private boolean isStopped(Use use, boolean wasStopped) {

@@ -168,6 +168,8 @@ public final class LeaderBalancer implements LoopComponent {
       replicas.forEach(this::sendReport);
       // mutation scrub-diverged-leader: delete statement
       evacuateLeaders((replica, _) -> replica.isQuarantined());
+      // mutation disk-full-leader: delete statement
+      evacuateLeaders((replica, _) -> replica.getSpace().isOwnShortageIgnored());
     }
     boolean isLeading = replicas.stream().anyMatch(replica -> replica.getRaft().isLeader());
     isAvoided = (isCatchingUp || isStarved || health.isSlow()) && !isLeading;
@@ -220,7 +222,7 @@ public final class LeaderBalancer implements LoopComponent {
   }
 
   private void sendReport(ReplicaDriver replica) {
-    replica.updateDiskShortage();
+    replica.getSpace().update();
     RaftReplica raft = replica.getRaft();
     boolean isDiskBlocked = health.getDiskWaitNanos() >= HealthMonitor.MIN_BLOCKED_NANOS;
     raft.reportDiskBlocked(context.getNodeId(), isDiskBlocked);
@@ -231,6 +233,7 @@ public final class LeaderBalancer implements LoopComponent {
             .setGroup(replica.getGroup())
             .setIndex(replica.getCompletedIndex())
             .setDiskSpace(disk.getSpaceMonitor().getSpace())
+            .setHasSpareSpace(replica.getSpace().hasSpareSpace())
             .setRetentionSpaceLow(isSpaceLow)
             .setRemainingDiskSeconds(isSpaceLow ? diskSeconds : 0)
             .setDiskBlocked(isDiskBlocked)
@@ -241,6 +244,7 @@ public final class LeaderBalancer implements LoopComponent {
                     && !health.isSlow()
                     && !stopping
                     && !draining
+                    && !replica.getSpace().isOwnShortageIgnored()
                     && !cutLinkRule.mustYield())
             .setQuarantined(replica.isQuarantined())
             .setUnverifiedCopy(replica.getComparison().copyVerification.isPending())

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.loop.replica;
 
-import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.raft.Memberships;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import java.time.Duration;
@@ -67,14 +66,6 @@ public final class PeerReports {
   /** Returns a replica that reports being slow, or NO_NODE. */
   int getSlowNodeId() {
     return slowNodeId;
-  }
-
-  /** A node that is down writes nothing, so only a current report counts. */
-  DiskSpace getDiskSpace(int nodeId, long nowNanos) {
-    Received received = reportsByNodeId.get(nodeId);
-    return received != null && nowNanos - received.receivedNanos() <= MAX_AGE_NANOS
-        ? received.report().getDiskSpace()
-        : DiskSpace.DISK_SPACE_AVAILABLE;
   }
 
   /** Returns for how long nodeId has accepted leadership without interruption, or -1. */

@@ -22,6 +22,7 @@ final class RaftRecordHandler implements RecordHandler {
   private final BiPredicate<ReplicaDriver, RaftMessage> dropsMessage;
   private final RaftMessage raftMessage = new RaftMessage();
   private @Nullable ReplicaDriver targetReplica;
+  private boolean hasData;
 
   RaftRecordHandler(
       Map<Integer, ReplicaDriver> replicasByGroup,
@@ -32,7 +33,7 @@ final class RaftRecordHandler implements RecordHandler {
 
   @Override
   public void checkRecord(FrameReader record) {
-    checkRaftMessage(raftMessage.wrapBuffer(record.getBody()));
+    hasData = checkRaftMessage(raftMessage.wrapBuffer(record.getBody()));
     targetReplica = replicasByGroup.get(record.getTarget());
     if (targetReplica != null) {
       targetReplica.getRaft().checkMessage(raftMessage);
@@ -44,13 +45,15 @@ final class RaftRecordHandler implements RecordHandler {
     ReplicaDriver replica = targetReplica;
     if (replica != null
         && !dropsMessage.test(replica, raftMessage)
-        && replica.tryAcceptRaftRecord(record.getBody().capacity())) {
+        && replica.tryAcceptRaftRecord(record.getBody().capacity(), hasData)) {
       replica.getRaft().receive(raftMessage);
       replica.markRaftChanged();
     }
   }
 
-  private static void checkRaftMessage(RaftMessage message) {
+  /** Returns whether message has a data entry. */
+  private static boolean checkRaftMessage(RaftMessage message) {
+    boolean hasData = false;
     DirectBuffer body = message.getBuffer();
     if (message.hasAppendRequest()) {
       AppendRequestDecoder request = message.getAppendRequest();
@@ -62,6 +65,7 @@ final class RaftRecordHandler implements RecordHandler {
             "an entry has kind=%s and length=%s",
             kind,
             length);
+        hasData |= kind == EntryKind.DATA;
         if (kind == EntryKind.MEMBERSHIP) {
           ProtoBuffers.parseInPlace(Membership.parser(), body, request.limit() - length, length);
         }
@@ -73,5 +77,6 @@ final class RaftRecordHandler implements RecordHandler {
           "a message of length=%s is no append response",
           body.capacity());
     }
+    return hasData;
   }
 }

@@ -70,6 +70,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   private final LogRetention retention;
   private final ReplicaVersion version;
   private final PeerReports peerReports;
+  private final GroupSpace space;
   private final ConfirmationQueue confirmations;
   private final ComparisonState comparison;
   private final ReplicaIo io;
@@ -88,8 +89,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   private long quarantinedTerm = NOT_LEADING;
 
   private long quarantinedTermStartNanos;
-
-  private @Nullable DiskShortage diskShortage;
 
   private long checkpointIndex;
   private int demotedCount;
@@ -131,6 +130,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     leaderChanges = new LeaderChangeTracker(context, raft);
     confirmations = new ConfirmationQueue(raft);
     peerReports = new PeerReports(context.getNowNanos());
+    space = new GroupSpace(this, context, disk.getSpaceMonitor());
     comparison = new ComparisonState(group, context, disk.getMarks());
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     version = new ReplicaVersion(group, context, raft, retention);
@@ -347,20 +347,16 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     retention.releaseHeldEntries(sourceId, report.getIndex());
     raft.reportDiskExhausted(sourceId, report.getDiskSpace() == DiskSpace.DISK_SPACE_EXHAUSTED);
     raft.reportDiskBlocked(sourceId, report.getDiskBlocked());
-    updateDiskShortage();
+    space.update();
   }
 
-  public void updateDiskShortage() {
-    diskShortage =
-        disk.getSpaceMonitor()
-            .findShortage(
-                getVoterIds(),
-                nodeId -> getPeerReports().getDiskSpace(nodeId, context.getNowNanos()));
+  public GroupSpace getSpace() {
+    return space;
   }
 
   @Override
   public @Nullable DiskShortage getDiskShortage() {
-    return diskShortage;
+    return space.getShortage();
   }
 
   @Override
@@ -384,12 +380,15 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   /** Like {@link #acceptsRecord}, with {@code DiskSpaceMonitor.tryAcceptRaftRecord}. */
-  boolean tryAcceptRaftRecord(int sizeBytes) {
+  boolean tryAcceptRaftRecord(int sizeBytes, boolean hasData) {
     if (!disk.getSpaceMonitor().acceptsMovedRecord(sizeBytes) && isMoveTarget()) {
       return false;
     }
+    boolean isUnbounded =
+        hasData && space.isOwnShortageIgnored() && context.getShardMap().isShard(group);
     // mutation disk-full-small-backlog: replace statement with `return acceptsRecord(sizeBytes);`
-    return fitsInMemory(sizeBytes) && disk.getSpaceMonitor().tryAcceptRaftRecord(sizeBytes);
+    return fitsInMemory(sizeBytes)
+        && disk.getSpaceMonitor().tryAcceptRaftRecord(sizeBytes, isUnbounded);
   }
 
   private boolean fitsInMemory(int sizeBytes) {

@@ -18,7 +18,7 @@ groups:
         expr: cedartx_disk_full > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} has no disk space for new data, so its shards refuse writes"}
+        annotations: {summary: "{{ $labels.instance }} has no disk space for new data, so its shards lose a replica or refuse writes"}
       - alert: CedartxCommitsFailing
         expr: |
           (

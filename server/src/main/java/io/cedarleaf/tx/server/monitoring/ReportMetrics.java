@@ -105,7 +105,7 @@ final class ReportMetrics {
     metrics.addReplicas(report.getStatus().getReplicasList());
     metrics.addDisk(report.getDisk());
     metrics
-        .createGauge("disk_full", "1 if the node's shards refuse new data, 2 if also deletes")
+        .createGauge("disk_full", "1 below the disk reserve, 2 below half of it")
         .set(report.getStatus().getDiskSpaceValue());
     metrics.addScrubProgress(report.getStatus());
     metrics.addSlowness(report.getStatus().getSlowness());

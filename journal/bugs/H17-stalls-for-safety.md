@@ -26,7 +26,7 @@ The [counter](L24-undetectable-rollbacks.md) can prove that a disk is old, but n
 | [H853](H853-unverified-disk-after-demotion.md) | A voter starts on a new machine after a demotion |
 | [H854](H854-damaged-replicas-are-not-merged.md) | Table files are damaged on every replica |
 | [H855](H855-both-processes-exit.md) | Two processes with one node ID both exit |
-| H840 | One voter's full disk stops its shards' writes |
+| [H840](H840-one-full-disk-stops-writes.md) | One voter's full disk stops its shards' writes |
 | X841 | A node halts if another program fills its disk |
 | H842 | A damaged table file needs free space for its repair |
 

@@ -476,7 +476,7 @@ For each row, a model that had not written the change compared the test with its
 
 `ContinuousBackupTest#everyTimeEqualsTheHistory` failed once with "no answer within 1 ms". It resent recorded commits with the short timeouts that the workload had drawn for them. A resend now has the client's default timeout, and the assertion is unchanged. That edit has had no second reader.
 
-`BackupRestoreTest` still has one race by reading: its backup must outlast the kill of a node. `NodeFiles.waitForFlush` still takes a new table file plus 1 s for a finished flush.
+`BackupRestoreTest`'s backup must now outlast only the signal to a node, and not its exit. `NodeFiles.waitForFlush` counted from the start of the process, and under a load of 140 took the flush at a slow start for the periodic one, which failed `DamagedBlockTest`. It now counts from the store's creation or from the first blob file, and waits for RocksDB's manifest.
 
 ## The retention of history by time
 
@@ -515,3 +515,10 @@ The second reader was an independent tester, a model. Each existing test that ch
 | `WarmUpTest`, `BlockedMoveTest`, `PermissionTest`, `ContinuousBackupTest`, `RequestedTimeTest`, `ThreadPinnerTest`, `BatchingTest`, `feed.test.ts`, `steps.test.ts` | Only additions | Stricter |
 
 The point that `BackgroundPacerTest` had lost is restored. That of `LoadPlacementTest` is not: the node now counts as slow once in that run.
+
+## Checkers that excused too much
+
+| Checker | Excused | Now |
+|---|---|---|
+| `AbortChecker` | Any conflict without details in a transaction with a `check_range`, once the history spanned an hour | It needs a write in that range after the step's snapshot |
+| `FeedChecker` | A page that passed its `max_timestamp` | A violation |

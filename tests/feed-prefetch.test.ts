@@ -56,7 +56,13 @@ function createPage(commits: Commit[], request: PageRequest, nowTimestamp: numbe
 async function consumeCommits(
   context: TestContext,
   commits: Commit[],
-  { startMillis = 0, failureInterval = Infinity, pollDelayMillis = 0, pauseMillis = 0 } = {},
+  {
+    startMillis = 0,
+    failureInterval = Infinity,
+    pollDelayMillis = 0,
+    pauseMillis = 0,
+    spanlessInterval = Infinity,
+  } = {},
 ): Promise<number[]> {
   const advanceTime = enableVirtualTime(context);
   let requestCount = 0;
@@ -65,6 +71,7 @@ async function consumeCommits(
     async (request) => {
       const page = createPage(commits, request, 1000 * performance.now());
       const fails = ++requestCount % failureInterval === 0;
+      if (requestCount % spanlessInterval === 0) delete page.suggested_span;
       await sleep(LATENCY_MILLIS - (requestCount % 7) * 10);
       if (request.resolve_only && pollDelayMillis > 0) await sleep(pollDelayMillis);
       if (fails) throw new Error("UNAVAILABLE");
@@ -112,6 +119,15 @@ test("each commit arrives once after bursts, oversized commits and failures", as
     }));
   await consumeCommits(context, commits, { startMillis: 2000, failureInterval: 41 });
 });
+
+for (const spanlessInterval of [2, 3, 5, 7])
+  test(`each commit arrives once if one page in ${spanlessInterval} suggests no span`, async (context) => {
+    const commits = createCommits(3000).map(({ timestamp }, index) => ({
+      timestamp,
+      sizeBytes: index % 200 < 30 ? 50 : 5,
+    }));
+    await consumeCommits(context, commits, { startMillis: 3000, spanlessInterval });
+  });
 
 for (const pollDelayMillis of [900, 1000, 1100, 1200, 1300])
   test(`each commit arrives once if a poll is ${pollDelayMillis} ms late`, async (context) => {

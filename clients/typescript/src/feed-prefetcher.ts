@@ -80,6 +80,9 @@ export class FeedPrefetcher {
       if (needsPoll && !this.#isPolling) void this.#runPoll();
       const [read] = this.#reads;
       if (!read && !needsPoll) return undefined;
+      // Without a span, nothing fills the gap that the last page has left.
+      if (read && String(read.afterTimestamp) !== this.#lastPage?.resolved_timestamp)
+        return undefined;
       if (read?.result) {
         this.#reads.shift();
         if (!read.result.page) throw read.result.error;

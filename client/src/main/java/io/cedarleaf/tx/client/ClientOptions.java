@@ -2,6 +2,7 @@ package io.cedarleaf.tx.client;
 
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.api.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param runTimeout how long {@code run} keeps starting reruns after conflicts (30 s)
  * @param maxOutstandingRequests further requests are refused with OVERLOADED (by the heap: 100,000
  *     to 400,000)
- * @param maxOutstandingBytes the same bound on the encoded size of requests (256 MiB)
+ * @param maxOutstandingBytes the same bound on the encoded size of requests (by the heap: 48 to 256
+ *     MiB)
  * @param interceptor sees every logical request
  * @param credentials for TLS and authentication (none)
  * @param batchDelay how long a request of a busy client waits for others to share a packet (0.5 ms)
@@ -68,7 +70,7 @@ public record ClientOptions(
         Duration.ofSeconds(10),
         Duration.ofSeconds(30),
         computeRequestLimit(Runtime.getRuntime().maxMemory()),
-        256L << 20,
+        computeByteLimit(Runtime.getRuntime().maxMemory()),
         (request, next) -> next.apply(request),
         Credentials.NONE,
         Duration.ofNanos(500_000),
@@ -78,6 +80,11 @@ public record ClientOptions(
   /** A waiting request takes about 500 bytes, so a full backlog takes a quarter of the heap. */
   static int computeRequestLimit(long heapBytes) {
     return (int) Math.max(100_000, Math.min(heapBytes / 2_048, 400_000));
+  }
+
+  /** The requests' bytes take another quarter of the heap, but the largest request always fits. */
+  static long computeByteLimit(long heapBytes) {
+    return Math.max(Limits.MAX_MESSAGE_BYTES, Math.min(heapBytes / 4, 256L << 20));
   }
 
   public ClientOptions withTimeout(Duration value) {

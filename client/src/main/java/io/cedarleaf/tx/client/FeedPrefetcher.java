@@ -41,6 +41,10 @@ public final class FeedPrefetcher {
       return request.getMaxTimestamp() == 0;
     }
 
+    boolean startsAt(long timestamp) {
+      return isPlain() || request.getAfterTimestamp() == timestamp;
+    }
+
     /** An empty page that ends early precedes an oversized transaction or an unresolved shard. */
     boolean needsPlainSuccessor() {
       return failure != null
@@ -138,6 +142,12 @@ public final class FeedPrefetcher {
   }
 
   private void updateReads() {
+    // mutation feed-prefetch-contiguous: replace condition with `false`
+    if (!reads.isEmpty() && !reads.get(0).startsAt(resolvedTimestamp)) {
+      // Without a span, nothing fills the gap that the last page has left.
+      discardReads(0);
+      span = 0;
+    }
     CompletableFuture<FeedPage> waitingResult = result;
     if (waitingResult == null || reads.isEmpty() || reads.get(0).isRunning()) {
       startReads(/* isAfterPoll= */ false);
@@ -192,8 +202,6 @@ public final class FeedPrefetcher {
     for (int index = 0; index < readCount; index++) {
       long gapEnd =
           index < reads.size() ? reads.get(index).request.getAfterTimestamp() : endTimestamp;
-      // mutation feed-prefetch-gap: replace condition with `index == reads.size() &&
-      // previousTimestamp < gapEnd`
       if (previousTimestamp < gapEnd) {
         long intervalEnd = previousTimestamp + Math.min(span, gapEnd - previousTimestamp);
         var read =

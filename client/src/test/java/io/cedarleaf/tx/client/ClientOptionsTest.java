@@ -11,4 +11,10 @@ class ClientOptionsTest {
   void limitsOutstandingRequestsByTheHeap(long heapMib, int expectedLimit) {
     assertThat(ClientOptions.computeRequestLimit(heapMib << 20)).isEqualTo(expectedLimit);
   }
+
+  @ParameterizedTest
+  @CsvSource({"128, 48", "384, 96", "1024, 256", "65536, 256"})
+  void limitsOutstandingBytesByTheHeap(long heapMib, long expectedMib) {
+    assertThat(ClientOptions.computeByteLimit(heapMib << 20)).isEqualTo(expectedMib << 20);
+  }
 }

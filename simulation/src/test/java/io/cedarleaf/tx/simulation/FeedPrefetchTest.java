@@ -9,9 +9,11 @@ import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.FeedClient;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,9 +87,6 @@ class FeedPrefetchTest extends ScriptedTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "feed-prefetch-gap",
-      rule = "A reader reads the rest of an interval whose page has ended early.")
   void readerReturnsABurstThatExceedsItsInterval() {
     sendSaves(200);
     for (int count = 0; count < 100; count++) {
@@ -98,6 +98,42 @@ class FeedPrefetchTest extends ScriptedTest {
     startReader();
 
     finishReader();
+  }
+
+  /** A node that has not yet learned of cluster version 2 suggests no span. */
+  @Test
+  @DetectsMutation(
+      name = "feed-prefetch-contiguous",
+      rule = "A reader returns only the page that starts where the last one ended.")
+  void readerSkipsNothingIfShortPagesSuggestNoSpan() {
+    for (int round = 0; round < 5; round++) {
+      sendSaves(200);
+      for (int count = 0; count < 100; count++) {
+        sendSave(NOTE_BYTES);
+      }
+    }
+    cluster.runFor(SECOND);
+
+    startReader(
+        options ->
+            options.withInterceptor(
+                (request, next) ->
+                    options
+                        .interceptor()
+                        .intercept(request, next)
+                        .thenApply(response -> removeSpanOfShortPage(request, response))));
+
+    finishReader();
+  }
+
+  private static Response removeSpanOfShortPage(Request request, Response response) {
+    Response.Builder builder = response.toBuilder();
+    if (response.hasFeedPage()
+        && response.getFeedPage().getResolvedTimestamp()
+            < request.getReadFeed().getMaxTimestamp()) {
+      builder.getFeedPageBuilder().clearSuggestedSpan();
+    }
+    return builder.build();
   }
 
   @ParameterizedTest
@@ -147,9 +183,16 @@ class FeedPrefetchTest extends ScriptedTest {
   }
 
   private void startReader() {
+    startReader(UnaryOperator.identity());
+  }
+
+  private void startReader(UnaryOperator<ClientOptions> customizer) {
     var request = ReadFeedRequest.newBuilder().setName(NAME).setSizeBytes(PAGE_BYTES);
     readPages(
-        cluster.createClient().getFeeds().openReader(request.build(), /* acknowledges= */ true));
+        cluster
+            .createClient(customizer)
+            .getFeeds()
+            .openReader(request.build(), /* acknowledges= */ true));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed read is repeated.

@@ -77,6 +77,28 @@ class ClockJumpTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "lifetime-deposed-clock",
+      rule = "A leader that steps down forgets a jump that it has not replicated.")
+  void valueOutlivesJumpOfLeaderThatIsElectedAgain() {
+    commit(HOME, put(KEY, OLD, ANY, TTL));
+    Filter clockPolls = network.hold(isCall(Call.BodyCase.GET_HOST_CLOCKS, ORACLE));
+    cluster.stepWallClock(JUMP);
+    oracle.replicas.forEach(TestReplica::restartStateMachine);
+    oracle.replaceLeader();
+    oracle.holdCommits();
+    clockPolls.release();
+    cluster.advanceMillis(500);
+
+    oracle.reelectLeader();
+    cluster.advanceMillis(5_000);
+
+    assertThat(oracle.getLeader().getStatus().getUnconfirmedJumpMillis())
+        .isBetween(JUMP.toMillis(), JUMP.toMillis() + 2_000);
+    assertThat(read(KEY).getValue()).isEqualTo(OLD);
+  }
+
+  @Test
   void downtimeCountsAfterAnHour() {
     commit(HOME, put(KEY, OLD, ANY, TTL));
     restartOracle(JUMP);

@@ -73,6 +73,13 @@ final class TestGroup {
     electNextLeader();
   }
 
+  /** Like replaceLeader, but the same replica wins, after successors that proposed nothing. */
+  void reelectLeader() {
+    stepDown(getLeader());
+    term += replicas.size() - 1;
+    electNextLeader();
+  }
+
   /** Like replaceLeader, but the new leader has the uncommitted entries and commits them. */
   void replaceLeaderKeepingEntries() {
     committedEntries.addAll(getLeader().uncommittedEntries);

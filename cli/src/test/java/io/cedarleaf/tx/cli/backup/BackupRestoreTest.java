@@ -155,8 +155,10 @@ class BackupRestoreTest {
         Thread.sleep(5);
       }
       try {
-        cluster.getNode(0).kill();
+        // The backup must outlast only the signal, and not the wait for the process's exit.
+        cluster.getNode(0).findProcess().orElseThrow().destroyForcibly();
         assertThat(backup.resolve("manifest.json")).doesNotExist();
+        cluster.getNode(0).kill();
         copy.get().parseJson();
         long totalAfterSnapshot = readCounter(cluster);
         Conditions.waitUntil(

@@ -52,7 +52,7 @@ class DamagedBlockTest {
     assertThat(cluster.commit(0, "save", puts).status()).isEqualTo(200);
 
     for (int nodeId = 0; nodeId < 3; nodeId++) {
-      getFiles(nodeId).waitForFlush(0);
+      getFiles(nodeId).waitForFlushOfValues(0);
     }
   }
 

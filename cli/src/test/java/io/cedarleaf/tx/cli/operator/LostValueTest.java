@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
-import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,10 +121,7 @@ class LostValueTest {
             .toArray(String[]::new);
     assertThat(cluster.commit(0, "save", puts).status()).isEqualTo(200);
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-      var files = new NodeFiles(cluster.processes.getNode(nodeId));
-      // A node has table files from its start, but a blob file only once it has flushed values.
-      Conditions.waitUntil(Duration.ofMinutes(2), () -> !files.listFiles(".values").isEmpty());
-      files.waitForFlush(0);
+      new NodeFiles(cluster.processes.getNode(nodeId)).waitForFlushOfValues(0);
     }
     cluster.processes.kill();
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {

@@ -12,8 +12,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /** Finds and damages the files in a node's data directory. */
 record NodeFiles(NodeProcess node) {
@@ -30,21 +30,42 @@ record NodeFiles(NodeProcess node) {
     }
   }
 
-  /** Waits for the first periodic flush, which starts 30 s after the node. */
+  /** Waits for the first periodic flush, which starts 30 s after the loop has created its store. */
   void waitForFlush(int loopIndex) throws Exception {
     // A new node also flushes at once, when its groups raise their cluster version.
-    Instant startTime = node.findProcess().orElseThrow().info().startInstant().orElseThrow();
-    long minModifiedMillis = startTime.plusSeconds(25).toEpochMilli();
+    waitForFlushAfter(loopIndex, "IDENTITY", Duration.ofSeconds(25));
+  }
+
+  /** Waits for the flush that has written the loop's first blob file. */
+  void waitForFlushOfValues(int loopIndex) throws Exception {
+    waitForFlushAfter(loopIndex, ".values", Duration.ZERO);
+  }
+
+  /** RocksDB ends a flush by adding the table file to its manifest. */
+  private void waitForFlushAfter(int loopIndex, String fileName, Duration delay) throws Exception {
     Conditions.waitUntil(
-        "loop " + loopIndex + " has a new table file",
+        "loop %d has finished a table file %s after its first %s file"
+            .formatted(loopIndex, delay, fileName),
         Duration.ofMinutes(2),
-        () ->
-            listFiles(".sst").stream()
-                .anyMatch(
-                    file ->
-                        file.toString().contains("loop-" + loopIndex)
-                            && file.toFile().lastModified() > minModifiedMillis));
+        () -> {
+          LongSummaryStatistics startTimes = summarizeWriteTimes(loopIndex, fileName);
+          long tableMillis = summarizeWriteTimes(loopIndex, ".sst").getMax();
+          return startTimes.getCount() > 0
+              && tableMillis >= startTimes.getMin() + delay.toMillis()
+              && summarizeWriteTimes(loopIndex, "MANIFEST-").getMax() >= tableMillis;
+        });
+    // The loop then truncates its log.
     Thread.sleep(1000);
+  }
+
+  private LongSummaryStatistics summarizeWriteTimes(int loopIndex, String namePart)
+      throws IOException {
+    return listFiles("").stream()
+        .filter(file -> file.toString().contains("loop-" + loopIndex))
+        .filter(file -> file.getFileName().toString().contains(namePart))
+        .mapToLong(file -> file.toFile().lastModified())
+        .filter(millis -> millis > 0)
+        .summaryStatistics();
   }
 
   /** Changes, in place, one byte of every occurrence of text in a file with suffix. */

@@ -87,6 +87,9 @@ public final class Oracle implements GroupReplica {
 
   private long clockReadMicros;
 
+  /** The clock of a follower less the monotonic time. A leader keeps it for when it steps down. */
+  private long followerOffsetMicros;
+
   /** The monotonic time up to which the clock has gained or lost. */
   private long slewedMicros;
 
@@ -102,7 +105,7 @@ public final class Oracle implements GroupReplica {
     this.store = store;
     this.messenger = messenger;
     this.hostClock = new HostClock(context);
-    setClock(0);
+    setFollowerClock(0);
   }
 
   @Override
@@ -135,8 +138,13 @@ public final class Oracle implements GroupReplica {
     history = state.hasClockHistory() ? state.getClockHistory() : history;
     lag = state.getClockLag();
     ceilingProposed = false;
+    setFollowerClock((ceiling - CEILING_INTERVAL) / Timestamps.ORACLE_SPACING);
+  }
+
+  private void setFollowerClock(long micros) {
+    followerOffsetMicros = micros - NANOSECONDS.toMicros(context.getNowNanos());
     if (!leading) {
-      setClock((ceiling - CEILING_INTERVAL) / Timestamps.ORACLE_SPACING);
+      setClock(micros);
     }
   }
 
@@ -237,6 +245,9 @@ public final class Oracle implements GroupReplica {
   public void stopLeading() {
     leading = false;
     poll = null;
+    // A jump that no applied entry has would otherwise outlive its record in historyWriter.
+    // mutation lifetime-deposed-clock: delete statement
+    setClock(followerOffsetMicros + NANOSECONDS.toMicros(context.getNowNanos()));
   }
 
   @Override

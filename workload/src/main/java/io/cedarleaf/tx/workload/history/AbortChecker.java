@@ -88,12 +88,19 @@ final class AbortChecker {
   }
 
   private boolean couldHaveConflicted(TransactionTrace transaction, Step step) {
-    return step.getOperation() == Operation.CHECK_RANGE
-        || (step.hasExpectedVersion()
-            && couldHaveMet(
-                transaction,
-                step.getKey(),
-                state -> !state.satisfiesCondition(step.getExpectedVersion())));
+    if (step.getOperation() == Operation.CHECK_RANGE) {
+      return model
+          .streamKeys()
+          .filter(ItemRange.of(step)::containsKey)
+          .anyMatch(
+              key ->
+                  couldHaveMet(transaction, key, state -> state.timestamp() > step.getSnapshot()));
+    }
+    return step.hasExpectedVersion()
+        && couldHaveMet(
+            transaction,
+            step.getKey(),
+            state -> !state.satisfiesCondition(step.getExpectedVersion()));
   }
 
   /** A shard may report a version that a later, not yet resolved write has replaced. */

@@ -153,6 +153,9 @@ final class FeedChecker {
     boolean isSnapshot = start.snapshot() != null;
     if (!hasRequestedStart(request, page)
         || start.getResolvedTimestamp() < startTimestamp
+        || (request.getMaxTimestamp() != 0
+            && end.getResolvedTimestamp()
+                > Math.max(start.getResolvedTimestamp(), request.getMaxTimestamp()))
         || EntryPositions.ORDER.compare(start.next(), end.next()) > 0
         || page.getResolvedTimestamp() != (end.snapshot() == null ? end.getResolvedTimestamp() : 0)
         || (isSnapshot

@@ -52,6 +52,15 @@ class FeedCheckerTest {
   }
 
   @Test
+  void acceptsNoPageThatPassesItsMaxTimestamp() {
+    var read = ReadFeedRequest.newBuilder().setMaxTimestamp(29);
+
+    assertThat(findAnomalies(read, createPage(29, FIRST), _ -> {})).isEmpty();
+    assertThat(findAnomalies(read, createPage(30, FIRST, SECOND), _ -> {}))
+        .containsOnly(Anomaly.WRONG_FEED_PAGE);
+  }
+
+  @Test
   void acceptsExactlyTheRecordsOfTheSnapshot() {
     FeedPage.Builder page =
         createPage(15)
@@ -86,6 +95,13 @@ class FeedCheckerTest {
 
   private static List<Anomaly> findAnomalies(
       FeedPage.Builder page, Consumer<HistoryRecorder> recordEarlierCalls) {
+    return findAnomalies(ReadFeedRequest.newBuilder(), page, recordEarlierCalls);
+  }
+
+  private static List<Anomaly> findAnomalies(
+      ReadFeedRequest.Builder read,
+      FeedPage.Builder page,
+      Consumer<HistoryRecorder> recordEarlierCalls) {
     var history = HistoryRecorder.createInMemory(() -> 0);
     recordEarlierCalls.accept(history);
     history.recordRequest(createCommit(10, Steps.add(LEFT, 1))).accept(createCommitted(10));
@@ -104,8 +120,7 @@ class FeedCheckerTest {
         .accept(createCommitted(20));
     history.recordRequest(createCommit(30, Steps.add(LEFT, 1))).accept(createCommitted(30));
     history
-        .recordRequest(
-            Request.newBuilder().setReadFeed(ReadFeedRequest.newBuilder().setName("feed")).build())
+        .recordRequest(Request.newBuilder().setReadFeed(read.setName("feed")).build())
         .accept(Response.newBuilder().setFeedPage(page).build());
     return HistoryChecker.checkHistory(history).violations().stream()
         .map(CheckResult.Violation::anomaly)

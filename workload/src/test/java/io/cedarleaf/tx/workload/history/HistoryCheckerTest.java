@@ -417,6 +417,18 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsRangeAbortWithoutConflictsOnlyAfterAWriteInItsRange() {
+    Response.Builder erased = createAborted(AbortReason.ABORT_REASON_CONFLICT).toBuilder();
+    erased.getOutcomeBuilder().setPriority(20);
+    recordCommit(1, 10, add(X, 1));
+    recordCall(createCommit(2, checkRange("p", "x", 5)), erased.build());
+    recordCommit(3, 7_200_000_000L * CommitTimes.UNITS_PER_MICROSECOND, add(X, 1));
+    assertAnomalies();
+    recordCall(createCommit(4, checkRange("p", "y", 5)), erased.build());
+    assertAnomalies(Anomaly.FALSE_ABORT);
+  }
+
+  @Test
   void findsAbortThatNobodyRequested() {
     recordCall(createCommit(1, add(X, 1)), createAborted(AbortReason.ABORT_REASON_REQUESTED));
     assertAnomalies(Anomaly.FALSE_ABORT);

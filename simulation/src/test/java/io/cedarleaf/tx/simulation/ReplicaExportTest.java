@@ -64,13 +64,22 @@ class ReplicaExportTest extends ScriptedTest {
     }
     SimulatedNode node = listedNodes.getFirst();
     node.kill();
-    node.shiftClock(Duration.ofDays(13));
+    node.shiftClock(Duration.ofDays(30));
     node.start();
-    cluster.runFor(SECOND);
+    cluster.runFor(Duration.ofMinutes(10).plus(SECOND.multipliedBy(10)));
     assertThat(listExports(node)).hasSize(1);
-    node.shiftClock(Duration.ofDays(15));
-    cluster.runFor(SECOND);
-    assertThat(listExports(node)).isEmpty();
+
+    node.kill();
+    String name = listExports(node).getFirst();
+    MemoryDirectory directory = getLogDirectory(node);
+    long lastMinute = Duration.ofDays(14).toMinutes() - 1;
+    directory.renameFile("age-10-" + name, "age-" + lastMinute + "-" + name);
+    directory.sync();
+    node.start();
+    cluster.runFor(SECOND.multipliedBy(55));
+    assertThat(listExports(node)).hasSize(1);
+    cluster.runFor(SECOND.multipliedBy(10));
+    assertThat(getLogDirectory(node).listFiles()).noneMatch(file -> file.contains("discarded-"));
   }
 
   @Test

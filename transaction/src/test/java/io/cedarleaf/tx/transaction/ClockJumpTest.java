@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lifetimes and dates when the timestamps jump, or when the oracle is unreachable. */
 class ClockJumpTest extends Scenario {
@@ -267,6 +268,41 @@ class ClockJumpTest extends Scenario {
 
     assertThat(startCommit(oldId, add(KEY, 1)).awaitCommit()).isEqualTo(timestamp);
     startCommit(createCurrentId(HOME_KEY), add(KEY, 1)).awaitCommit();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "lifetime-recent-jump-date",
+      rule = "A recent jump does not raise the outcome horizon, even if it only ends a lag.")
+  void newIdOutlivesRestartAfterForwardStep() {
+    setRetention(3_600);
+    cluster.stepWallClock(JUMP);
+    cluster.advanceMillis(3_000);
+    restartOracle(Duration.ZERO);
+    assertThat(oracle.getLeader().getStatus().getUnconfirmedJumpMillis())
+        .isGreaterThan(JUMP.toMillis() - 2_000);
+    restartOracle(JUMP.negated());
+
+    startCommit(createCurrentId(HOME_KEY), add(KEY, 1)).awaitCommit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "oracle-demoted-clocks",
+      rule = "The clocks that move the timestamps are a majority of all replicas, demoted or not.")
+  void twoWrongClocksOfFiveMoveNoTimestampBesideTwoDemotedReplicas(boolean isThirdVoterDown) {
+    long before = takeSnapshot();
+    oracle.replicas.forEach(replica -> replica.demotedCount = 2);
+    for (TestReplica replica : oracle.replicas.subList(0, 2)) {
+      replica.node.clockOffsetMicros = JUMP.toNanos() / 1_000;
+    }
+    if (isThirdVoterDown) {
+      network.hold(isTo(oracle.replicas.getLast()));
+    }
+    restartOracle(Duration.ZERO);
+
+    assertThat(takeSnapshot() - before).isLessThan(Timestamps.toInterval(Duration.ofMinutes(1)));
   }
 
   @Test

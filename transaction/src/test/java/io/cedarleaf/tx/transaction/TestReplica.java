@@ -35,6 +35,7 @@ final class TestReplica implements ReplicatedLog {
   int appliedIndex;
   int maxLoadedIntentCount;
   boolean recovering;
+  int demotedCount;
   boolean majorityContact = true;
   boolean hasLostValues;
   int groupVersion = ClusterVersionNumbers.VERSION_2;
@@ -205,6 +206,11 @@ final class TestReplica implements ReplicatedLog {
   @Override
   public int getQuorumSize() {
     return voterIds.size() / 2 + 1;
+  }
+
+  @Override
+  public int getDemotedCount() {
+    return demotedCount;
   }
 
   @Override

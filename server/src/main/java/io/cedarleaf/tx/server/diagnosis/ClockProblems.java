@@ -37,8 +37,8 @@ final class ClockProblems {
             } else if (replica.getUnconfirmedJumpMillis() > MAX_JUMP.toMillis()) {
               problems.add(
                   ("Timestamps jumped by %d s in the last hour. Unless the cluster was down that"
-                          + " long, correct the nodes' clocks now: an hour after the jump, it"
-                          + " counts toward TTLs and retention periods.")
+                          + " long, or the clocks were behind, correct the nodes' clocks now: an hour"
+                          + " after the jump, it can count toward TTLs and retention periods.")
                       .formatted(replica.getUnconfirmedJumpMillis() / 1_000));
             }
           }

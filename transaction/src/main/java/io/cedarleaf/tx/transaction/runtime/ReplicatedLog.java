@@ -24,6 +24,9 @@ public interface ReplicatedLog {
   /** Returns how many of those processes are a quorum. */
   int getQuorumSize();
 
+  /** Returns the number of former voters that the newest membership has demoted. */
+  int getDemotedCount();
+
   /** Returns whether this leader heard from a majority within the last election timeout. */
   boolean hasRecentMajorityContact();
 

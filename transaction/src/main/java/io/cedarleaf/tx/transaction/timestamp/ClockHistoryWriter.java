@@ -16,9 +16,6 @@ import java.util.OptionalLong;
  * All times have the unit of timestamps.
  */
 final class ClockHistoryWriter {
-  /** How long the host clocks must stand by a jump, so that an operator can correct them. */
-  private static final long CONFIRMATION_INTERVAL = Timestamps.toInterval(Duration.ofHours(1));
-
   /** A correction of the clocks is attributed to a jump that is at most this old. */
   private static final long MAX_CORRECTED_AGE = Timestamps.toInterval(Duration.ofDays(1));
 
@@ -276,7 +273,7 @@ final class ClockHistoryWriter {
       ClockJump jump = history.getJumps(index);
       long unconfirmedInterval = jump.getUnconfirmedInterval();
       if (unconfirmedInterval > 0
-          && clockWithoutLaterJumps - jump.getEndTimestamp() >= CONFIRMATION_INTERVAL) {
+          && clockWithoutLaterJumps - jump.getEndTimestamp() >= Lifetimes.CONFIRMATION_INTERVAL) {
         // mutation lifetime-refuted-jump: replace `maxLead <= TOLERANCE` with `true`
         long confirmedInterval =
             maxLead <= TOLERANCE ? unconfirmedInterval : Math.max(0, unconfirmedInterval - maxLead);

@@ -14,16 +14,21 @@ import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.TimestampCallEncoder;
 import io.cedarleaf.tx.transaction.sbe.TimestampReplyDecoder;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Reads the host clocks of the oracle's voters for its leader, during one term. It yields an
- * interval that contains the true time if only a minority of them is wrong.
+ * interval that contains the true time or the oracle's clock, if only a minority of the replicas
+ * has a wrong clock. Demoted replicas count toward that majority, although their clocks are not
+ * used.
  */
 final class ClockPoll {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -48,6 +53,7 @@ final class ClockPoll {
   private final Messenger messenger;
   private final ReplicatedLog log;
   private final Supplier<HostClocks> ownClocks;
+  private final LongSupplier oracleClockMicros;
   private final TimestampCallEncoder encoder = new TimestampCallEncoder();
   private final TimestampReplyDecoder decoder = new TimestampReplyDecoder();
   private final Map<Long, Sample> samplesByNonce = new HashMap<>();
@@ -67,12 +73,14 @@ final class ClockPoll {
       ProtocolContext context,
       Messenger messenger,
       ReplicatedLog log,
-      Supplier<HostClocks> ownClocks) {
+      Supplier<HostClocks> ownClocks,
+      LongSupplier oracleClockMicros) {
     this.group = group;
     this.context = context;
     this.messenger = messenger;
     this.log = log;
     this.ownClocks = ownClocks;
+    this.oracleClockMicros = oracleClockMicros;
     startRound();
   }
 
@@ -195,12 +203,25 @@ final class ClockPoll {
     List<Sample> samples =
         log.getVoterNonces().stream().map(samplesByNonce::get).filter(Objects::nonNull).toList();
     // mutation oracle-quorum-clock: replace `log.getQuorumSize()` with `1`
-    int quorumSize = Math.max(1, log.getQuorumSize());
-    if (samples.size() < quorumSize) {
+    int minSampleCount = Math.max(1, log.getQuorumSize());
+    if (samples.size() < minSampleCount) {
       return;
     }
-    Offsets host = findQuorumOffsets(samples, Sample::host, quorumSize);
-    Offsets wall = findQuorumOffsets(samples, Sample::wall, quorumSize);
+    // mutation oracle-demoted-clocks: replace `log.getDemotedCount()` with `0`
+    int demotedCount = log.getDemotedCount();
+    int quorumSize =
+        demotedCount == 0
+            ? minSampleCount
+            : Math.max(minSampleCount, (log.getVoterNonces().size() + demotedCount) / 2 + 1);
+    List<Sample> votes = new ArrayList<>(samples);
+    if (votes.size() < quorumSize) {
+      // The oracle's clock takes the place of the missing ones, so it neither jumps nor slews.
+      long offsetMicros = oracleClockMicros.getAsLong() - nowMicros;
+      var offsets = new Offsets(offsetMicros, offsetMicros);
+      votes.addAll(Collections.nCopies(quorumSize - votes.size(), new Sample(offsets, offsets)));
+    }
+    Offsets host = findQuorumOffsets(votes, Sample::host, quorumSize);
+    Offsets wall = findQuorumOffsets(votes, Sample::wall, quorumSize);
     long spreadMicros = Math.max(host.maxMicros - host.minMicros, wall.maxMicros - wall.minMicros);
     // mutation oracle-wait-for-all-clocks: replace condition with `true`
     if (spreadMicros <= MAX_SPREAD_MICROS

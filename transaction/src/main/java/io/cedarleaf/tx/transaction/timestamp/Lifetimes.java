@@ -15,6 +15,9 @@ import java.util.List;
  * @param history must have every jump up to nowTimestamp
  */
 public record Lifetimes(ClockHistory history, long nowTimestamp) {
+  /** How long the host clocks must stand by a jump, so that an operator can correct them. */
+  static final long CONFIRMATION_INTERVAL = Timestamps.toInterval(Duration.ofHours(1));
+
   /** Returns whether a lifetime from startTimestamp to deadline has ended. */
   public boolean hasEnded(long startTimestamp, long deadline) {
     long excludedInterval = 0;
@@ -53,14 +56,24 @@ public record Lifetimes(ClockHistory history, long nowTimestamp) {
 
   /** Returns a Unix time that has passed even if the unconfirmed jumps were wrong. */
   public long computeConfirmedEpochMicros() {
-    // mutation lifetime-confirmed-date: delete `- sumUnconfirmedIntervals(history)`
+    // mutation lifetime-confirmed-date: delete `- sumUnconfirmedIntervals()`
     return Timestamps.toEpochMicros(
         nowTimestamp
             - Math.max(0, TimestampDates.computeLead(history, nowTimestamp))
-            - sumUnconfirmedIntervals(history));
+            - sumUnconfirmedIntervals());
   }
 
-  static long sumUnconfirmedIntervals(ClockHistory history) {
-    return history.getJumpsList().stream().mapToLong(ClockJump::getUnconfirmedInterval).sum();
+  /** A jump that never counts toward lifetimes still moves the date, and may be as wrong. */
+  long sumUnconfirmedIntervals() {
+    long totalInterval = 0;
+    long timestampWithoutLaterJumps = nowTimestamp;
+    for (ClockJump jump : history.getJumpsList().reversed()) {
+      boolean isRecent =
+          timestampWithoutLaterJumps - jump.getEndTimestamp() < CONFIRMATION_INTERVAL;
+      // mutation lifetime-recent-jump-date: replace `isRecent` with `false`
+      totalInterval += isRecent ? jump.getInterval() : jump.getUnconfirmedInterval();
+      timestampWithoutLaterJumps -= jump.getInterval();
+    }
+    return totalInterval;
   }
 }

@@ -176,7 +176,9 @@ public final class Oracle implements GroupReplica {
     residue = Timestamps.getResidue(ceiling);
     isClockCurrent = false;
     historyWriter = new ClockHistoryWriter(history, lag);
-    poll = new ClockPoll(group, context, messenger, log, this::readHostClocks);
+    poll =
+        new ClockPoll(
+            group, context, messenger, log, this::readHostClocks, this::estimateClockMicros);
     followHostClocks();
     log.requestProposal();
   }
@@ -281,9 +283,9 @@ public final class Oracle implements GroupReplica {
     if (leading) {
       status.setClockLagMillis(
           MICROSECONDS.toMillis(hostClock.getWallMicros() - estimateClockMicros()));
+      var lifetimes = new Lifetimes(history, estimateClockMicros() * Timestamps.ORACLE_SPACING);
       status.setUnconfirmedJumpMillis(
-          MICROSECONDS.toMillis(
-              Lifetimes.sumUnconfirmedIntervals(history) / Timestamps.ORACLE_SPACING));
+          MICROSECONDS.toMillis(lifetimes.sumUnconfirmedIntervals() / Timestamps.ORACLE_SPACING));
     }
   }
 

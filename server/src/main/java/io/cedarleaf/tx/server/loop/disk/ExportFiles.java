@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.server.loop.disk;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.storage.file.DiskBudget;
@@ -25,11 +27,21 @@ import org.slf4j.LoggerFactory;
 public final class ExportFiles {
   private static final Logger logger = LoggerFactory.getLogger(ExportFiles.class);
 
-  /** Stays within the 30 days of docs/deletion.md. */
+  /**
+   * In the node's running time, since its wall clock can step. Stays within the 30 days of
+   * docs/deletion.md.
+   */
   private static final Duration LIFETIME = Duration.ofDays(14);
 
+  /** A restart forgets at most this much of an export's age. */
+  private static final long AGE_STEP_MINUTES = 10;
+
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("(discarded-\\d+-(\\d{1,18})\\.jsonl)(\\.partial)?");
+      Pattern.compile("(discarded-\\d+-\\d{1,18}\\.jsonl)(\\.partial)?");
+
+  /** An empty file, whose name stores the age of an export in minutes. */
+  private static final Pattern AGE_PATTERN = Pattern.compile("age-(\\d{1,9})-(discarded-.*)");
+
   private static final String PARTIAL_SUFFIX = ".partial";
 
   private final LoopContext context;
@@ -37,8 +49,11 @@ public final class ExportFiles {
   private final BackgroundTasks backgroundTasks;
   private final WorkerGroup writer;
 
-  /** The Unix time at which each finished export began, by its name without PARTIAL_SUFFIX. */
-  private final Map<String, Long> epochSecondsByName = new TreeMap<>();
+  /** The stored age of an export, and the monotonic time at which it had that age. */
+  private record Age(long minutes, long nanos) {}
+
+  /** Of each finished export, by its name without PARTIAL_SUFFIX. */
+  private final Map<String, Age> agesByName = new TreeMap<>();
 
   /** Blocks while directory is listed. */
   ExportFiles(LoopContext context, LogDirectory directory) throws IOException {
@@ -49,7 +64,12 @@ public final class ExportFiles {
     for (String name : directory.listFiles()) {
       Matcher matcher = NAME_PATTERN.matcher(name);
       if (matcher.matches()) {
-        epochSecondsByName.put(matcher.group(1), Long.parseLong(matcher.group(2)));
+        agesByName.putIfAbsent(matcher.group(1), new Age(0, context.getNowNanos()));
+      }
+      matcher = AGE_PATTERN.matcher(name);
+      if (matcher.matches()) {
+        agesByName.put(
+            matcher.group(2), new Age(Long.parseLong(matcher.group(1)), context.getNowNanos()));
       }
     }
   }
@@ -58,7 +78,7 @@ public final class ExportFiles {
     long epochSeconds = getEpochSeconds();
     // An export that a restart repeats must neither extend nor replace the earlier file.
     // mutation recovery-export-unique-name: delete statement
-    while (epochSecondsByName.containsKey(formatName(group, epochSeconds))) {
+    while (agesByName.containsKey(formatName(group, epochSeconds))) {
       epochSeconds++;
     }
     return new Output(group, epochSeconds);
@@ -68,21 +88,44 @@ public final class ExportFiles {
     return "discarded-" + group + "-" + epochSeconds + ".jsonl";
   }
 
-  /** Deletes the exports that have reached their lifetime. */
+  /** Stores the ages of the exports, and deletes those that have reached their lifetime. */
   public void deleteExpiredFiles() {
-    if (epochSecondsByName.isEmpty()) {
+    if (agesByName.isEmpty()) {
       return;
     }
-    // mutation recovery-export-lifetime: replace `LIFETIME.toSeconds()` with `Integer.MAX_VALUE`
-    long maxEpochSeconds = getEpochSeconds() - LIFETIME.toSeconds();
-    for (String name :
-        epochSecondsByName.entrySet().stream()
-            .filter(entry -> entry.getValue() <= maxEpochSeconds)
-            .map(Map.Entry::getKey)
-            .toList()) {
-      epochSecondsByName.remove(name);
+    new TreeMap<>(agesByName).forEach(this::updateAge);
+  }
+
+  private void updateAge(String name, Age age) {
+    long elapsedMinutes = NANOSECONDS.toMinutes(context.getNowNanos() - age.nanos);
+    long minutes = age.minutes + elapsedMinutes;
+    String ageName = formatAgeName(name, age.minutes);
+    // mutation recovery-export-lifetime: replace condition with `false`
+    if (minutes >= LIFETIME.toMinutes()) {
+      agesByName.remove(name);
       logger.warn("Deleting the export {}, which is {} days old", name, LIFETIME.toDays());
-      writer.submitTask(() -> deleteFiles(name, name + PARTIAL_SUFFIX));
+      writer.submitTask(() -> deleteFiles(name, name + PARTIAL_SUFFIX, ageName));
+    } else if (elapsedMinutes >= AGE_STEP_MINUTES) {
+      agesByName.put(name, new Age(minutes, age.nanos + MINUTES.toNanos(elapsedMinutes)));
+      writer.submitTask(() -> storeAge(ageName, formatAgeName(name, minutes)));
+    }
+  }
+
+  private static String formatAgeName(String name, long minutes) {
+    return "age-" + minutes + "-" + name;
+  }
+
+  /** A failure only prolongs the export's life, so it must not halt the node. */
+  private void storeAge(String oldName, String newName) {
+    try {
+      if (directory.hasFile(oldName)) {
+        directory.renameFile(oldName, newName);
+      } else {
+        directory.openFile(newName).close();
+      }
+      directory.sync();
+    } catch (IOException error) {
+      logger.warn("Cannot create {}: {}", newName, error.toString());
     }
   }
 
@@ -108,10 +151,8 @@ public final class ExportFiles {
   /** One export. Its file has PARTIAL_SUFFIX unless it is complete. */
   public final class Output {
     private final String name;
-    private final long epochSeconds;
 
     private Output(int group, long epochSeconds) {
-      this.epochSeconds = epochSeconds;
       name = formatName(group, epochSeconds);
     }
 
@@ -147,7 +188,7 @@ public final class ExportFiles {
                 LIFETIME.toDays(),
                 isComplete && isDurable ? name : name + PARTIAL_SUFFIX,
                 context.getIdentity().loopIndex());
-            epochSecondsByName.put(name, epochSeconds);
+            agesByName.put(name, new Age(0, context.getNowNanos()));
             callback.run();
           });
     }

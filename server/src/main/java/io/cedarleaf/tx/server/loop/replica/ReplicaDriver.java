@@ -588,6 +588,11 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   }
 
   @Override
+  public int getDemotedCount() {
+    return raft.getMembership().getDemotedIdsCount();
+  }
+
+  @Override
   public boolean hasRecentMajorityContact() {
     return raft.hasRecentMajorityContact();
   }

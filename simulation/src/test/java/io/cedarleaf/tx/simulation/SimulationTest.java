@@ -22,10 +22,11 @@ class SimulationTest {
   /**
    * The first is too rare for the sample. The second needs a digest that no reply returned. The
    * third fails a seed. The fourth needs a larger cluster, as in AggregationTest. The fifth needs a
-   * faulty peer, as in MalformedRecordTest. Only AutomaticTrustTest enables automatic trust.
-   * CommitTraceTest asserts slow commits, and SplitHandoverTest a cancelled handover. A feed
-   * expires only in DeadConsumerTest, and FeedTest delays a page. The last two need larger values,
-   * as in ChunkTest, and an old copy with an old release, as in UpgradeTest.
+   * faulty peer, as in MalformedRecordTest. Only AutomaticTrustTest enables automatic trust. Only
+   * SeparateRecoveryTest accepts two conflicting losses. CommitTraceTest asserts slow commits, and
+   * SplitHandoverTest a cancelled handover. A feed expires only in DeadConsumerTest, and FeedTest
+   * delays a page. The last two need larger values, as in ChunkTest, and an old copy with an old
+   * release, as in UpgradeTest.
    */
   private static final List<String> EXEMPT_EVENTS =
       List.of(
@@ -37,6 +38,7 @@ class SimulationTest {
           "altered_request_refused",
           "malformed_record_dropped",
           "disk_trusted_automatically",
+          "loss_conflict_found",
           "slow_commit",
           "split_handover_cancelled",
           "feed_expired",

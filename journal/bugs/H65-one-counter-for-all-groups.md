@@ -1,6 +1,6 @@
 # H65: one recovered replica of an empty directory makes all replicas of the real one old copies
 
-Open. It is an outage, and loses no data.
+Fixed. It was an outage, and lost no data.
 
 **Found by** an independent tester of the fix for [L36](L36-directory-put-back-after-wipe.md), a model, on real processes. It is that fix's cost, but needs no client write.
 
@@ -10,13 +10,19 @@ Open. It is an outage, and loses no data.
 **Cause.** A node has one counter, while replicas recover per group. The groups with only one of the two nodes recover within seconds, which advances both outside files.
 `RollbackDetector` then marks every replica of both real directories.
 
-**Test.** `RollbackDetectorTest#acceptsAReplicaWhoseReplacementHasNotRecovered` is an expected failure.
+**Fix.** When an old or empty directory takes over the outside counter, each of its replicas gets the mark `dormant`, which its first vote or its first contact with a leader ends.
+The outside file then also holds the count at the takeover, and the groups that are still dormant. A directory that had reached that count stays current for them.
+A dormant replica has stored no entry and no vote, so nothing is forgotten but a term.
 
-**Fix to try.** None was attempted, since it changes the format and the write order of the outside file. Store there, for each group, the last count at which its replica was not outdated, and mark only the groups whose count is ahead of the directory.
-That count must be durable before a recovered replica acknowledges an entry, or the gap must stay within the counter's interval. It also needs a proof that the term and the vote of a replacement that has not recovered can be forgotten.
-Groups that the replacement has gained or lost by a move need entries too.
+| Option | Verdict |
+|---|---|
+| List the groups that have not recovered | Rejected. A replica votes and acknowledges entries before it knows of its admission, and that gap has no bound |
+| Write the outside file before each replica's first vote or acknowledgment | Rejected. A stalled volume would block the repair. The mark ends long before an admission, and reaches the file with the next increment, so the gap is the counter's usual 250 ms before a kill |
+| Undo L36 | Rejected. A directory that is put back after a wipe could lose commits without an error |
 
-A smaller variant was considered and rejected: the outside file lists the groups that are still outdated in the replacement, and the real directory leaves those unmarked.
-But a replica votes and acknowledges entries before its mark is removed, since an election or a membership entry names it first. The real directory would then count as current without them.
+**Tests.** `RollbackDetectorTest#acceptsAReplicaWhoseReplacementHasNotRecovered` was the expected failure. It and the next three tests have the mutants `rollback-dormant-*` and `rollback-participated-group`.
+On five real processes with 10 shards, all 24 keys were readable 25 s after the mount, with no command.
 
-Undoing L36 is worse: a directory that is put back after a wipe can then lose commits without an error.
+**Cost.** The outside file has a suffix of 14 bytes and a bit per group while a replica is dormant. The mark needs cluster version 2.
+
+**Limit.** If the first empty node has recovered in a group before the second one starts, that group has continued with wrong directories. It still refuses the two real ones, which lack its later commits.

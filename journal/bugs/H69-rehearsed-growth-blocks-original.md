@@ -1,6 +1,6 @@
 # H69: a rehearsed growth of a copy stops the original single founder from starting
 
-Open. It is an outage, and loses no data.
+Fixed for data directories of 0.6.0 and later. It was an outage, and lost no data.
 
 **Found by** an independent tester of the operator's tools, a model, on real processes: 2 of 2 runs, and 0 of 2 without the growth.
 
@@ -8,6 +8,9 @@ Open. It is an outage, and loses no data.
 
 **Cause.** The copy's `node.meta` names the original's peers file, and `GrowthRecord` updates every file that it names. That protects a directory that has moved from an old copy at its earlier location.
 
-**Fix to try.** None was tried. A copy of 0.6.0 whose `counter.path` was deleted could forget the earlier files. A copy of an earlier release has no such sign, and looks like a move.
+**Fix.** The manual already has a rehearsal delete the copy's `counter.path`. Such a copy now reads the earlier peers files once, writes only its own, and forgets the others.
 
-**Test.** `FounderCopyTest#originalStartsAfterARehearsedGrowthOfItsCopy` is an expected failure.
+**Test.** `FounderCopyTest#originalStartsAfterARehearsedGrowthOfItsCopy`, with the mutant `founding-growth-record-rehearsal`. **Cost.** None.
+
+**What remains** is part of [H67](H67-rehearsal-on-sibling-copies.md). A copy of an earlier release has no `counter.path` to delete, and its files equal those of a move, whose source must not serve alone.
+`#originalOfRelease050StartsAfterARehearsedGrowthOfItsCopy` is that expected failure.

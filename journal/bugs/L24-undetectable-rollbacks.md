@@ -1,5 +1,7 @@
 # L24: commits are lost when no running process knows of them
 
+[L858](L858-copies-on-new-machines.md) and [L859](L859-founder-copy-of-an-early-release.md) have since closed two of the variants below.
+
 **Found by** earlier reviews as limits (journal/assumptions.md), and shown on real processes by an independent tester of suspected losses, a model,
 who argued that three variants have no fix. Those arguments hold, but only for copies that nothing contradicts. **Fixed where any process has evidence. The rest is outside the [fault model](../../docs/guarantees.md#fault-model).**
 

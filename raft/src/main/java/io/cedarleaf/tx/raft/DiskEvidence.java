@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.raft;
 
+import java.util.stream.Stream;
+
 /**
  * What is known of whether a replica's disk holds every entry that its node has acknowledged.
  * All-voter elections, recoveries and trusts all decide by {@link #permits}. "Replica states" in
@@ -8,7 +10,9 @@ package io.cedarleaf.tx.raft;
 enum DiskEvidence {
   /** It is empty, has discarded entries or votes, or is a recognized old copy. */
   LOST,
-  /** No outside counter has shown that it is current, as on a new machine. */
+  /** It has left its outside counter or its machine, as a restored copy or a moved disk has. */
+  RELOCATED,
+  /** It is new, or has never had an outside counter. */
   UNVERIFIED,
   /** Only a rollback of its whole machine can have made it an old copy. */
   VERIFIED,
@@ -19,6 +23,8 @@ enum DiskEvidence {
   enum Decision {
     /** An operator trusts its disk. */
     OPERATOR_TRUST,
+    /** An ALL_MEMBER_QUORUM in which every member is relocated or lost. */
+    RELOCATED_QUORUM,
     /** An election or a recovery that includes every member, none of the non-voters lost. */
     ALL_MEMBER_QUORUM,
     /** An election or a recovery that includes every voter. */
@@ -29,7 +35,8 @@ enum DiskEvidence {
     PARTIAL_QUORUM
   }
 
-  static DiskEvidence derive(boolean isLost, boolean isUnverified, boolean isTrustedOrAdmitted) {
+  static DiskEvidence derive(
+      boolean isLost, boolean isRelocated, boolean isUnverified, boolean isTrustedOrAdmitted) {
     // mutation raft-lost-trust: replace condition with `isLost && !isTrustedOrAdmitted`
     if (isLost) {
       return LOST;
@@ -37,18 +44,38 @@ enum DiskEvidence {
     if (isTrustedOrAdmitted) {
       return CURRENT;
     }
+    // mutation raft-relocated-copy: replace condition with `false`
+    if (isRelocated) {
+      return RELOCATED;
+    }
     return isUnverified ? UNVERIFIED : VERIFIED;
   }
 
   /**
+   * Classifies a quorum that includes every member, none of the non-voters lost. A cluster that has
+   * moved whole must start, and so must containers that lose their outside counters together.
+   */
+  static Decision classifyAllMemberQuorum(Stream<DiskEvidence> memberEvidence) {
+    // mutation raft-relocated-cluster: replace `<= 0` with `< 0`
+    return memberEvidence.allMatch(evidence -> evidence.compareTo(RELOCATED) <= 0)
+        ? Decision.RELOCATED_QUORUM
+        : Decision.ALL_MEMBER_QUORUM;
+  }
+
+  /** Returns the value of the field unverified in a message. */
+  boolean isUnverified() {
+    return this == RELOCATED || this == UNVERIFIED;
+  }
+
+  /**
    * An unverified disk may predate a recovery that only it and a non-voter took part in. If every
-   * member takes part, it is the one old copy that a group tolerates, so a cluster whose nodes have
-   * all moved to new machines still starts.
+   * member takes part, it is the one old copy that a group tolerates.
    */
   boolean permits(Decision decision) {
     DiskEvidence minEvidence =
         switch (decision) {
-          case OPERATOR_TRUST, ALL_MEMBER_QUORUM -> UNVERIFIED;
+          case OPERATOR_TRUST, RELOCATED_QUORUM -> RELOCATED;
+          case ALL_MEMBER_QUORUM -> UNVERIFIED;
           case ALL_VOTER_QUORUM, AUTOMATIC_TRUST -> VERIFIED;
           case PARTIAL_QUORUM -> CURRENT;
         };

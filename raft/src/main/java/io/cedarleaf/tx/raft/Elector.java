@@ -368,7 +368,8 @@ final class Elector {
             .setPreVote(request.getControl().getVoteRequest().getPreVote())
             .setRequestNonce(request.getNonce())
             .setMayBeNamed(state.mayBeNamed)
-            .setUnverified(state.voter.getEvidence() == DiskEvidence.UNVERIFIED)
+            .setUnverified(state.voter.getEvidence().isUnverified())
+            .setRelocated(state.voter.getEvidence() == DiskEvidence.RELOCATED)
             .setHasNewerLog(hasNewerLog);
     state.queueMessage(request.getSourceId(), ControlMessage.newBuilder().setVoteGrant(grant));
   }

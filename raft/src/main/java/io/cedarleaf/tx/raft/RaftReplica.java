@@ -466,6 +466,23 @@ public final class RaftReplica {
     voter.markUnverified();
   }
 
+  /**
+   * Like {@link #reportUnverifiedDisk}, for a disk that has left its outside counter or machine.
+   */
+  public void reportRelocatedDisk() {
+    reportUnverifiedDisk();
+    voter.markRelocated();
+  }
+
+  public boolean isRelocated() {
+    return voter.getEvidence() == DiskEvidence.RELOCATED;
+  }
+
+  /** Returns whether this process has voted, or has known a leader. */
+  public boolean hasParticipated() {
+    return hasKnownLeader || state.hasVoted;
+  }
+
   /** Returns whether this replica's node may trust its disk without an operator. */
   public boolean permitsAutomaticTrust() {
     return voter.getEvidence().permits(DiskEvidence.Decision.AUTOMATIC_TRUST);

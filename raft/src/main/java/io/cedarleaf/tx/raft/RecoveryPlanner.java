@@ -253,13 +253,16 @@ final class RecoveryPlanner {
    * replicas cannot hold an all-voter election, so its condition replaces the operator's trust.
    */
   private boolean isCurrent(RecoveryReport report) {
+    return !hasNewerLog(report) && getEvidence(report).permits(classifyQuorum());
+  }
+
+  private DiskEvidence getEvidence(RecoveryReport report) {
     boolean isTrustedOrAdmitted =
         report.getDiskTrusted()
             || command.trustsDisk(report.getNodeId())
             || isStillAdmitted(report);
-    return !hasNewerLog(report)
-        && DiskEvidence.derive(report.getLost(), report.getUnverified(), isTrustedOrAdmitted)
-            .permits(classifyQuorum());
+    return DiskEvidence.derive(
+        report.getLost(), report.getRelocated(), report.getUnverified(), isTrustedOrAdmitted);
   }
 
   private Decision classifyQuorum() {
@@ -267,7 +270,7 @@ final class RecoveryPlanner {
       return Decision.PARTIAL_QUORUM;
     }
     return findNodeIds(report -> report.getLost() && !isVoter(baseMembership, report)).isEmpty()
-        ? Decision.ALL_MEMBER_QUORUM
+        ? DiskEvidence.classifyAllMemberQuorum(reportsById.values().stream().map(this::getEvidence))
         : Decision.ALL_VOTER_QUORUM;
   }
 

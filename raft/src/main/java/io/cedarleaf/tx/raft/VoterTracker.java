@@ -25,6 +25,7 @@ final class VoterTracker {
   private long term;
   private boolean diskTrusted;
   private boolean unverified;
+  private boolean relocated;
   private boolean wasAdmitted;
   // The index of the last membership that admitted this process in this generation, or 0.
   private long admissionIndex;
@@ -62,7 +63,7 @@ final class VoterTracker {
   }
 
   DiskEvidence getEvidence() {
-    return DiskEvidence.derive(isLost(), unverified, diskTrusted || !isRecovering());
+    return DiskEvidence.derive(isLost(), relocated, unverified, diskTrusted || !isRecovering());
   }
 
   void markLost() {
@@ -72,6 +73,11 @@ final class VoterTracker {
   /** Lasts until the next admission. */
   void markUnverified() {
     unverified = true;
+  }
+
+  /** Lasts until the next admission. */
+  void markRelocated() {
+    relocated = true;
   }
 
   void markAddedEmpty() {
@@ -182,6 +188,7 @@ final class VoterTracker {
         state = new Admitted();
         diskTrusted = false;
         unverified = false;
+        relocated = false;
         wasAdmitted = true;
         admissionIndex = log.getMembershipIndexAt(log.getCommitIndex());
       }

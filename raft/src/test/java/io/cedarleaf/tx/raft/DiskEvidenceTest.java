@@ -14,6 +14,7 @@ final class DiskEvidenceTest {
   private static final List<Decision> DECISIONS =
       List.of(
           Decision.OPERATOR_TRUST,
+          Decision.RELOCATED_QUORUM,
           Decision.ALL_MEMBER_QUORUM,
           Decision.ALL_VOTER_QUORUM,
           Decision.AUTOMATIC_TRUST,
@@ -21,18 +22,27 @@ final class DiskEvidenceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true,  true,  true,  0",
-    "true,  true,  false, 0",
-    "true,  false, true,  0",
-    "true,  false, false, 0",
-    "false, true,  false, 2",
-    "false, false, false, 4",
-    "false, true,  true,  5",
-    "false, false, true,  5"
+    "true,  true,  true,  false, 0",
+    "true,  false, true,  false, 0",
+    "true,  false, false, false, 0",
+    "true,  true,  true,  true,  0",
+    "true,  false, true,  true,  0",
+    "true,  false, false, true,  0",
+    "false, true,  true,  false, 2",
+    "false, false, true,  false, 3",
+    "false, false, false, false, 5",
+    "false, true,  true,  true,  6",
+    "false, false, true,  true,  6",
+    "false, false, false, true,  6"
   })
   void permitsOnlyTheListedDecisions(
-      boolean isLost, boolean isUnverified, boolean isTrustedOrAdmitted, int permittedCount) {
-    DiskEvidence evidence = DiskEvidence.derive(isLost, isUnverified, isTrustedOrAdmitted);
+      boolean isLost,
+      boolean isRelocated,
+      boolean isUnverified,
+      boolean isTrustedOrAdmitted,
+      int permittedCount) {
+    DiskEvidence evidence =
+        DiskEvidence.derive(isLost, isRelocated, isUnverified, isTrustedOrAdmitted);
     assertThat(Arrays.stream(Decision.values()).filter(evidence::permits))
         .containsExactlyInAnyOrderElementsOf(DECISIONS.subList(0, permittedCount));
   }

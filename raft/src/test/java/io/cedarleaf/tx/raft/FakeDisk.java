@@ -16,6 +16,7 @@ final class FakeDisk {
   Checkpoint checkpoint;
   boolean markedLost;
   boolean markedUnverified;
+  boolean markedRelocated;
   boolean markedDamaged;
   boolean hasOnlyDamagedValues;
   private final Checkpoint emptyCheckpoint;
@@ -47,6 +48,7 @@ final class FakeDisk {
     copy.checkpoint = checkpoint;
     copy.markedLost = markedLost;
     copy.markedUnverified = markedUnverified;
+    copy.markedRelocated = markedRelocated;
     copy.markedDamaged = markedDamaged;
     copy.hasOnlyDamagedValues = hasOnlyDamagedValues;
     copy.entries.addAll(entries);
@@ -63,7 +65,14 @@ final class FakeDisk {
     return copy;
   }
 
-  /** Returns a copy on a machine that has no outside counter. */
+  /** Returns a copy that has had an outside counter, on a machine without it. */
+  FakeDisk createRelocatedCopy() {
+    FakeDisk copy = createUnverifiedCopy();
+    copy.markedRelocated = true;
+    return copy;
+  }
+
+  /** Returns a copy that has never had an outside counter. */
   FakeDisk createUnverifiedCopy() {
     FakeDisk copy = createCopy();
     copy.markedUnverified = true;

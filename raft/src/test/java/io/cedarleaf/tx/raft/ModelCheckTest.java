@@ -141,6 +141,25 @@ final class ModelCheckTest {
     assertThat(countStates(scope, parseSteps(COPY_OF_ONE_OF_TWO_VOTERS))).isGreaterThan(100);
   }
 
+  /** L858: a copy on a new machine starts beside an empty disk, or beside another moved one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"COPY_DISK 1,STOP 2", COPY_OF_ONE_OF_TWO_VOTERS})
+  @DetectsMutation(
+      name = "raft-relocated-copy",
+      rule = "A relocated voter counts as lost beside a member that has kept its machine.")
+  void losesNoCommitThroughACopyOnANewMachine(String prefix) {
+    var faults =
+        EnumSet.of(
+            Fault.STOP,
+            Fault.START,
+            Fault.WIPE,
+            Fault.TRUST_AUTOMATICALLY,
+            Fault.ROLL_BACK_RELOCATED,
+            Fault.RELOCATE);
+    var scope = new Scope(3, 3, faults, false, 4 + EXTRA_STEP_COUNT);
+    assertThat(countStates(scope, parseSteps(prefix))).isGreaterThan(100);
+  }
+
   /** The properties raft.model.* widen the scope. */
   @Test
   void losesNoCommitThroughAnyFaults() {

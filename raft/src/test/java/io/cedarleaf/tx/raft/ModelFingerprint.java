@@ -66,6 +66,7 @@ final class ModelFingerprint {
         .append(disk.getLastIndex() >= world.cluster.checker.getCommitIndex())
         .append(disk.markedLost)
         .append(disk.markedUnverified)
+        .append(disk.markedRelocated)
         .append(disk.markedDamaged)
         .append(disk.getStoredState().baseIndex() > 0)
         .append(generations.headSet(Generations.getGeneration(disk.getTerm())).size())

@@ -63,7 +63,11 @@ final class ModelWorld {
     /** Like ROLL_BACK, also after a trust, on a machine that has no outside counter. */
     ROLL_BACK_UNVERIFIED,
     /** Like TRUST, also beside an old copy, if its own evidence permits that. */
-    TRUST_AUTOMATICALLY
+    TRUST_AUTOMATICALLY,
+    /** Starts it from the copy on a new machine. Any number of other disks may be empty. */
+    ROLL_BACK_RELOCATED,
+    /** Starts it with its current disk on a new machine, unless every other node is on one too. */
+    RELOCATE
   }
 
   /** A fault just before the delivery of the message with this number among a recovery's. */
@@ -152,12 +156,18 @@ final class ModelWorld {
       case STOP, RESTART -> node.isRunning();
       case START -> !node.isRunning();
       case SWITCH_SIDE -> true;
-      case WIPE -> isOnlyLoss && !hasClone(node);
+      case WIPE ->
+          isOnlyLoss
+              && !hasClone(node)
+              && (keepsOriginalMachine(node)
+                  || cluster.nodes.stream().noneMatch(other -> other.disk.markedRelocated));
       case COPY_DISK -> diskCopy == null;
       case ROLL_BACK -> mayBeOutdated && diskCopyId == node.id;
       case ROLL_BACK_RECOGNIZED -> isEnabled(Fault.WIPE, node) && diskCopyId == node.id;
       case ROLL_BACK_UNVERIFIED ->
           isOnlyLoss && Set.of(node.id).containsAll(wipedIds) && diskCopyId == node.id;
+      case ROLL_BACK_RELOCATED -> isEnabled(Fault.RELOCATE, node) && diskCopyId == node.id;
+      case RELOCATE -> keepsOriginalMachine(node);
       case TRUST_AUTOMATICALLY ->
           node.isRunning()
               && node.replica.getLeaderId() == Memberships.NO_NODE
@@ -193,6 +203,12 @@ final class ModelWorld {
       case WAIT_FOR_DEMOTION -> node.isLeader();
       case MOVE -> cluster.getLeader() != null;
     };
+  }
+
+  /** A group whose disks are all empty or relocated looks like one that has moved whole. */
+  private boolean keepsOriginalMachine(TestNode replaced) {
+    return cluster.nodes.stream()
+        .anyMatch(node -> node.id != replaced.id && !wipedIds.contains(node.id));
   }
 
   /** Injects the fault, lets the group react, and commits through every leader that can. */
@@ -288,6 +304,10 @@ final class ModelWorld {
       case ROLL_BACK_RECOGNIZED -> {
         wipedIds.add(node.id);
         node.restartWith(diskCopy.createRecognizedCopy());
+      }
+      case ROLL_BACK_RELOCATED, RELOCATE -> {
+        wipedIds.add(node.id);
+        node.restartWith((fault == Fault.RELOCATE ? node.disk : diskCopy).createRelocatedCopy());
       }
       case ROLL_BACK_UNVERIFIED -> {
         outdatedId = node.id;

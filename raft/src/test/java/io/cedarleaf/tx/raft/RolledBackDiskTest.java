@@ -127,10 +127,13 @@ final class RolledBackDiskTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "raft-relocated-cluster",
+      rule = "A group whose members have all moved starts unaided.")
   void startsWithAllNodesOnNewMachines(boolean isNodeCDemoted) {
     long index = commitWithoutNodeC();
     cluster.runTicks(isNodeCDemoted ? RaftOptions.DEFAULT.demotionTicks() + 20 : 1);
-    cluster.nodes.forEach(node -> node.restartWith(node.disk.createUnverifiedCopy()));
+    cluster.nodes.forEach(node -> node.restartWith(node.disk.createRelocatedCopy()));
     cluster.awaitConvergence(index);
     assertThat(cluster.commitValue()).isGreaterThan(index);
   }
@@ -146,6 +149,40 @@ final class RolledBackDiskTest {
     nodeA.start();
     assertNoCommitIsLost();
     assertThat(cluster.getLeader()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsNoCopyOnANewMachineBesideAnotherOrAnEmptyDisk(boolean isNodeAEmpty) {
+    FakeDisk diskA = isNodeAEmpty ? nodeA.disk.createLost() : nodeA.disk.createRelocatedCopy();
+    FakeDisk copyB = nodeB.disk.createRelocatedCopy();
+    commitWithoutNodeC();
+    nodeA.restartWith(diskA);
+    nodeB.restartWith(copyB);
+    nodeC.start();
+    assertNoCommitIsLost();
+    assertThat(cluster.getLeader()).isNull();
+  }
+
+  @Test
+  void recoversTwoMovedDisksOnceTheyAreTrusted() {
+    long index = commitWithoutNodeC();
+    List.of(nodeA, nodeB).forEach(node -> node.restartWith(node.disk.createRelocatedCopy()));
+    nodeC.start();
+    cluster.runTicks(500);
+    assertThat(nodeC.runRecovery(TestCluster.TRUST_ALL_DISKS).getPossibleLoss()).isFalse();
+    cluster.awaitConvergence(index);
+  }
+
+  @Test
+  void losesCommitsToTwoCopiesIfAllNodesAreOnNewMachines() {
+    FakeDisk copyA = nodeA.disk.createRelocatedCopy();
+    FakeDisk copyB = nodeB.disk.createRelocatedCopy();
+    commitWithoutNodeC();
+    nodeA.restartWith(copyA);
+    nodeB.restartWith(copyB);
+    nodeC.restartWith(nodeC.disk.createRelocatedCopy());
+    assertViolationOccurs("lacks committed index");
   }
 
   @Test

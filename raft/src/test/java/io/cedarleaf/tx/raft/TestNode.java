@@ -140,6 +140,9 @@ final class TestNode implements RaftEffects {
     if (disk.markedUnverified) {
       replica.reportUnverifiedDisk();
     }
+    if (disk.markedRelocated) {
+      replica.reportRelocatedDisk();
+    }
     replica.reportCommittedEntry(committedPosition.getIndex(), committedPosition.getTerm());
     finishTurn();
   }
@@ -356,5 +359,6 @@ final class TestNode implements RaftEffects {
     sentBuffers.clear();
     disk.markedLost = replica.isLost();
     disk.markedUnverified &= replica.isRecovering();
+    disk.markedRelocated &= replica.isRecovering();
   }
 }

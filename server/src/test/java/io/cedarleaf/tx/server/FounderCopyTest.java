@@ -108,16 +108,39 @@ class FounderCopyTest {
   }
 
   @Test
-  void copyOfRelease020StartsAloneAtALocationWithoutTheFile() throws Exception {
+  @DetectsMutation(
+      name = "founding-growth-record-unconfirmed",
+      rule =
+          "A sole voter from before the growth record starts only once an operator has created it.")
+  void directoryOfRelease020WaitsForTheOperatorToCreateTheFile() throws Exception {
     Files.delete(Path.of(oldCopy.getGrowthFiles(0)));
     try (var directory = new DataDirectory(volume.resolve("data"))) {
       directory.writeMetadata(oldCopy.toBuilder().clearGrowthFiles().build());
     }
-    assertStartsWithOldMap();
+    assertThat(tryToStart()).isEmpty();
+
+    Files.writeString(Path.of(oldCopy.getGrowthFiles(0)), "end\n");
+    assertThat(tryToStart()).contains(oldCopy.getClusterMap());
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-rehearsal",
+      rule = "A copy whose counter.path was deleted leaves its original's growth record unchanged.")
   void originalStartsAfterARehearsedGrowthOfItsCopy() throws Exception {
+    Files.createFile(Files.createDirectories(volume.resolve("rehearsal/data")).resolve("counter"));
+    assertThat(startAfterRehearsedGrowth()).isPresent();
+  }
+
+  /** A copy without a counter has no counter.path to delete, and so looks like a move. */
+  @Test
+  void originalOfRelease050StartsAfterARehearsedGrowthOfItsCopy() throws Exception {
+    Optional<ClusterMap> map = startAfterRehearsedGrowth();
+    KnownBug.expectFailure(
+        "H67", "the original's map", () -> assertThat(map).as("the original's map").isPresent());
+  }
+
+  private Optional<ClusterMap> startAfterRehearsedGrowth() throws Exception {
     editGrowthFile(_ -> "end\n");
     assertThat(tryToStart()).isPresent();
     try (var copy = new DataDirectory(volume.resolve("rehearsal/data"))) {
@@ -125,10 +148,7 @@ class FounderCopyTest {
       var loader = new MetadataLoader(createConfig(volume.resolve("rehearsal/data")), copy);
       new MapStore(copy, loader, obtainMetadata(loader)).storeMap(currentMap);
     }
-
-    Optional<ClusterMap> map = tryToStart();
-    KnownBug.expectFailure(
-        "H69", "the original's map", () -> assertThat(map).as("the original's map").isPresent());
+    return tryToStart();
   }
 
   /** A limit of the fault model in docs/guarantees.md: a one-node cluster has the same files. */

@@ -40,14 +40,21 @@ final class GrowthRecord {
   private final Path founderFile;
   private final Path currentFile;
   private final List<String> recordedFiles;
+  private final boolean isRehearsal;
 
   /** recordedFiles is the list in node.meta, which is empty before format version 2. */
-  GrowthRecord(Path dataDirectory, String clusterId, int nodeId, List<String> recordedFiles) {
+  GrowthRecord(
+      Path dataDirectory,
+      String clusterId,
+      int nodeId,
+      List<String> recordedFiles,
+      boolean isRehearsal) {
     Path prefix = resolveExternalDirectory(dataDirectory).resolve("cedartx-" + clusterId);
     founderFile = Path.of(prefix + ".peers");
     // mutation founding-growth-record-node-id: replace `nodeId == 0` with `nodeId >= 0`
     currentFile = nodeId == 0 ? founderFile : Path.of(prefix + "-" + nodeId + ".peers");
     this.recordedFiles = recordedFiles;
+    this.isRehearsal = isRehearsal;
   }
 
   /** Returns the directory for the files that must outlive a rollback of dataDirectory. */
@@ -69,6 +76,12 @@ final class GrowthRecord {
     return List.copyOf(files);
   }
 
+  /** The copy in a rehearsal leaves the files of its original unchanged, and then forgets them. */
+  List<Path> listOwnFiles() {
+    // mutation founding-growth-record-rehearsal: replace `isRehearsal` with `false`
+    return isRehearsal ? List.of(currentFile) : listFiles();
+  }
+
   /** Includes founderFile if this node may have used it, as joiners did before release 0.7.0. */
   Set<Path> listAddressFiles() {
     Set<Path> files = new LinkedHashSet<>(listFiles());
@@ -81,14 +94,17 @@ final class GrowthRecord {
     return files;
   }
 
-  /** Returns whether the data directory has had a record, of which no complete file is left. */
+  /**
+   * Returns whether no complete file exists. Releases before 0.3.0 left none, but may have grown.
+   */
   boolean isLost() throws IOException {
     for (Path file : listAddressFiles()) {
       if (readLines(file).contains(END_MARKER)) {
         return false;
       }
     }
-    return !recordedFiles.isEmpty();
+    // mutation founding-growth-record-unconfirmed: replace `true` with `!recordedFiles.isEmpty()`
+    return true;
   }
 
   Set<String> readAddresses() throws IOException {
@@ -121,7 +137,7 @@ final class GrowthRecord {
       lines.add(VERSION_PREFIX + mapVersion);
     }
     lines.add(END_MARKER);
-    for (Path file : listFiles()) {
+    for (Path file : listOwnFiles()) {
       try {
         if (!readLines(file).equals(lines)) {
           DataDirectory.replaceLines(file, lines);

@@ -36,6 +36,7 @@ public final class MetadataLoader {
   private final Optional<NodeMetadata> stored;
   private final Optional<NodeIdentity> identity;
   private final long foundingNonce;
+  private final boolean isRehearsal;
 
   /** Throws if config contradicts the stored metadata. */
   public MetadataLoader(NodeConfig config, DataDirectory directory) throws IOException {
@@ -46,6 +47,7 @@ public final class MetadataLoader {
       checkMetadata(stored.get());
       UpgradeCheck.checkLogs(config.dataDirectory(), stored.get());
     }
+    isRehearsal = RollbackDetector.isRehearsalCopy(config.dataDirectory());
     identity = directory.readIdentity();
     foundingNonce = identity.isEmpty() ? directory.obtainFoundingNonce() : 0;
   }
@@ -198,7 +200,7 @@ public final class MetadataLoader {
     } else {
       return List.of();
     }
-    return openGrowthRecord(map, nodeId).listFiles().stream().map(Path::toString).toList();
+    return openGrowthRecord(map, nodeId).listOwnFiles().stream().map(Path::toString).toList();
   }
 
   private void writeGrowthRecord(ClusterMap map, int nodeId) throws IOException {
@@ -218,7 +220,7 @@ public final class MetadataLoader {
   private GrowthRecord openGrowthRecord(ClusterMap map, int nodeId) {
     List<String> files =
         stored.<List<String>>map(NodeMetadata::getGrowthFilesList).orElse(List.of());
-    return new GrowthRecord(config.dataDirectory(), map.getClusterId(), nodeId, files);
+    return new GrowthRecord(config.dataDirectory(), map.getClusterId(), nodeId, files, isRehearsal);
   }
 
   private void checkMetadata(NodeMetadata metadata) {

@@ -14,6 +14,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.config.ConfigurationException;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
+import io.cedarleaf.tx.server.loop.disk.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.file.DiskDirectory;
 import io.cedarleaf.tx.storage.file.LogDirectory;
@@ -31,6 +32,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -101,6 +103,7 @@ public final class RollbackDetector implements Closeable {
   }
 
   private static final String COUNTER_FILE = "counter";
+  private static final String WITNESS_PATH_FILE = COUNTER_FILE + ".path";
   private static final long INTERVAL_MILLIS = 250;
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
   private static final ThreadFactory THREADS =
@@ -111,6 +114,7 @@ public final class RollbackDetector implements Closeable {
   private final LogDirectory marks;
   private final NodeMetadata metadata;
   private final Duration timeout;
+  private final MachineRecord machine;
 
   /** The files inside the data directory, in the order of their writes. */
   private final List<Path> counterFiles = new ArrayList<>();
@@ -128,6 +132,7 @@ public final class RollbackDetector implements Closeable {
   private final ExecutorService witnessExecutor = Executors.newSingleThreadExecutor(THREADS);
   private Future<?> witnessWrite = CompletableFuture.completedFuture(null);
   private Counter counter = new Counter(new SecureRandom().nextLong(), 0);
+  private DormantGroups dormantGroups = DormantGroups.NONE;
   private @Nullable Runnable incrementTask;
   private boolean hasSkippedIncrement;
   private boolean hasSyncedDirectories;
@@ -142,16 +147,22 @@ public final class RollbackDetector implements Closeable {
 
   public RollbackDetector(Path dataDirectory, LogDirectory marks, NodeMetadata metadata)
       throws IOException {
-    this(dataDirectory, marks, metadata, DEFAULT_TIMEOUT);
+    this(dataDirectory, marks, metadata, DEFAULT_TIMEOUT, MachineRecord.INTERFACE_DIRECTORY);
   }
 
   /** timeout limits each wait for a witness file, whose volume may be stalled. */
-  RollbackDetector(Path dataDirectory, LogDirectory marks, NodeMetadata metadata, Duration timeout)
+  RollbackDetector(
+      Path dataDirectory,
+      LogDirectory marks,
+      NodeMetadata metadata,
+      Duration timeout,
+      Path interfaceDirectory)
       throws IOException {
     this.dataDirectory = dataDirectory;
     this.marks = marks;
     this.metadata = metadata;
     this.timeout = timeout;
+    machine = new MachineRecord(dataDirectory, interfaceDirectory);
     // mutation rollback-loop-counter: replace `metadata.getLoopCount()` with `0`
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
       Path file = dataDirectory.resolve(DataDirectory.LOOP_PREFIX + loopIndex, COUNTER_FILE);
@@ -170,7 +181,7 @@ public final class RollbackDetector implements Closeable {
             .resolve(
                 "cedartx-%s-%d.counter"
                     .formatted(metadata.getClusterMap().getClusterId(), metadata.getNodeId()));
-    witnessPathFile = dataDirectory.resolve(COUNTER_FILE + ".path");
+    witnessPathFile = dataDirectory.resolve(WITNESS_PATH_FILE);
   }
 
   /**
@@ -178,7 +189,8 @@ public final class RollbackDetector implements Closeable {
    * replicas if only its log is. Must precede their start.
    */
   public void markReplicasIfRolledBack() throws IOException, InterruptedException {
-    Optional<Counter> witness = readWitness(witnessFile);
+    byte[] witnessBytes = readWitnessBytes(witnessFile);
+    Optional<Counter> witness = Counter.decode(witnessBytes);
     Set<Path> outdatedFiles = new TreeSet<>();
     // mutation rollback-empty-replacement: replace `isEmptyReplacement()` with `false`
     if (witness.isPresent() && counter.value() == 0) {
@@ -197,6 +209,8 @@ public final class RollbackDetector implements Closeable {
     // getOwnValue(witness);`
     long value = Math.max(getOwnValue(witness), readEarlierWitness());
     long witnessValue = value;
+    long lowestValue =
+        outdatedFiles.isEmpty() && readCounter(counterFiles.getLast()).isPresent() ? value : 0;
     for (Path file : counterFiles.reversed()) {
       // A loop's directory with another directoryId is from a predecessor of the data directory.
       // mutation rollback-foreign-loop: replace `isOwn(stored)` with `true`
@@ -209,20 +223,29 @@ public final class RollbackDetector implements Closeable {
         outdatedFiles.add(file);
       }
       value = Math.max(value, storedValue);
+      lowestValue = Math.min(lowestValue, storedValue);
     }
     counter = new Counter(counter.directoryId(), value);
     // A crash leaves the witness one increment behind. An older one has missed increments.
     // mutation rollback-missing-witness: delete `witnessValue == 0 ||`
     // mutation rollback-stale-witness: delete `|| witnessValue < value - 1`
-    if (witnessValue == 0 || witnessValue < value - 1) {
-      ReplicaMarks.markUnverifiedReplicas(marks, metadata.getClusterMap(), metadata.getNodeId());
+    // mutation rollback-changed-machine: delete `|| machine.hasMachineChanged()`
+    if (witnessValue == 0 || witnessValue < value - 1 || machine.hasMachineChanged()) {
+      markUnverifiedReplicas();
     }
+    storeMachine();
+    boolean hasNewestWitness = getOwnValue(witness) == value;
+    dormantGroups =
+        witness
+            .filter(_ -> hasNewestWitness)
+            .map(stored -> DormantGroups.decode(stored.encode(), witnessBytes))
+            .orElse(DormantGroups.NONE);
     if (!outdatedFiles.isEmpty()) {
       logger.warn(
           "The data directory is an old copy or was wiped, so its replicas are lost: {} are behind counter={}",
           outdatedFiles,
           value);
-      ReplicaMarks.markOutdatedReplicas(marks, metadata.getClusterMap(), metadata.getNodeId());
+      markOutdatedReplicas(lowestValue, hasNewestWitness);
     }
     for (int loopIndex = 0; loopIndex < logs.size(); loopIndex++) {
       // mutation rollback-old-log: delete statement
@@ -232,6 +255,55 @@ public final class RollbackDetector implements Closeable {
         logs.get(loopIndex).discardId();
       }
     }
+  }
+
+  private void markUnverifiedReplicas() throws IOException {
+    ClusterMap map = metadata.getClusterMap();
+    // mutation rollback-relocated-mark: replace condition with `false`
+    if (StrictFiles.exists(witnessPathFile)) {
+      logger.warn(
+          "The data directory has moved to another machine, or {} is missing or behind, so it may be"
+              + " an old copy. If its groups elect no leader although it is current, run 'cedartx"
+              + " cluster trust-disks'",
+          witnessFile);
+      ReplicaMarks.markReplicas(marks, map, metadata.getNodeId(), Kind.RELOCATED, _ -> true);
+    }
+    ReplicaMarks.markUnverifiedReplicas(marks, map, metadata.getNodeId());
+  }
+
+  /** A full disk must not stop the node. */
+  private void storeMachine() {
+    try {
+      machine.storeAddresses();
+    } catch (IOException e) {
+      logger.warn("A move to another machine will not be recognized: {}", e.toString());
+    }
+  }
+
+  /** Omits the groups for which no directory has been used since this one had lowestValue. */
+  private void markOutdatedReplicas(long lowestValue, boolean hasNewestWitness) throws IOException {
+    ClusterMap map = metadata.getClusterMap();
+    int nodeId = metadata.getNodeId();
+    var groups = new BitSet();
+    // mutation rollback-dormant-group: replace `!dormantGroups.isCurrent(group, lowestValue)` with
+    // `true`
+    ReplicaMarks.streamGroups(map, nodeId)
+        .filter(group -> !dormantGroups.isCurrent(group, lowestValue))
+        .forEach(groups::set);
+    // An earlier start from this directory may have taken part in a group without recovering.
+    List<String> names = marks.listFiles();
+    ReplicaMarks.markReplicas(
+        marks,
+        map,
+        nodeId,
+        Kind.DORMANT,
+        group ->
+            groups.get(group) && !names.contains(ReplicaMarks.formatName(group, Kind.OUTDATED)));
+    ReplicaMarks.markOutdatedReplicas(marks, marks, map, nodeId, groups::get);
+    dormantGroups =
+        hasNewestWitness && counter.value() > 0
+            ? new DormantGroups(counter.value(), groups)
+            : DormantGroups.NONE;
   }
 
   /**
@@ -270,6 +342,12 @@ public final class RollbackDetector implements Closeable {
       markNames.addAll(log.listFiles());
     }
     int nodeId = metadata.getNodeId();
+    // mutation rollback-participated-group: delete statement
+    dormantGroups =
+        dormantGroups.retainGroups(
+            group ->
+                markNames.contains(ReplicaMarks.formatName(group, Kind.DORMANT))
+                    && markNames.contains(ReplicaMarks.formatName(group, Kind.OUTDATED)));
     for (int loopIndex : IntStream.range(0, logs.size()).toArray()) {
       IntPredicate isInLoop = group -> group % logs.size() == loopIndex;
       // mutation rollback-log-adoption: replace condition with `true`
@@ -286,6 +364,12 @@ public final class RollbackDetector implements Closeable {
     return counterFiles.stream()
             .noneMatch(file -> StrictFiles.exists(file) || predatesCounter(file))
         && ReplicaMarks.hasUnconfirmedMap(marks);
+  }
+
+  /** Returns whether an operator has deleted counter.path, which declares a copy a rehearsal. */
+  static boolean isRehearsalCopy(Path dataDirectory) {
+    return StrictFiles.exists(dataDirectory.resolve(COUNTER_FILE))
+        && !StrictFiles.exists(dataDirectory.resolve(WITNESS_PATH_FILE));
   }
 
   /** Returns whether {@link #startCounting} will make the source of a move an old copy. */
@@ -346,12 +430,16 @@ public final class RollbackDetector implements Closeable {
         // mutation rollback-lowered-witness: delete `hasSkippedIncrement ? readHighestValue() :`
         long value = hasSkippedIncrement ? readHighestValue() : counter.value();
         hasSkippedIncrement = false;
+        if (value > counter.value()) {
+          // Another directory has run since this start.
+          dormantGroups = DormantGroups.NONE;
+        }
         counter = new Counter(counter.directoryId(), value + 1);
         for (int index = 0; index < counterFiles.size(); index++) {
           Path file = counterFiles.get(index);
           LogIdentity.Position log =
               index < logs.size() ? logs.get(index).getPosition() : LogIdentity.Position.NONE;
-          writeCounter(file, new Counter(counter.directoryId(), counter.value(), log));
+          writeCounter(file, new Counter(counter.directoryId(), counter.value(), log).encode());
           if (!hasSyncedDirectories) {
             // A power cut must not keep a later file without this one.
             DataDirectory.syncPath(file.resolveSibling("."));
@@ -394,11 +482,11 @@ public final class RollbackDetector implements Closeable {
     if (!witnessWrite.isDone()) {
       throw new TimeoutException("the previous write has not ended");
     }
-    Counter newCounter = counter;
+    byte[] bytes = dormantGroups.appendTo(counter.encode());
     witnessWrite =
         witnessExecutor.submit(
             () -> {
-              writeCounter(witnessFile, newCounter);
+              writeCounter(witnessFile, bytes);
               return null;
             });
     // mutation rollback-stalled-witness: replace `timeout.toMillis()` with `Long.MAX_VALUE`
@@ -413,8 +501,8 @@ public final class RollbackDetector implements Closeable {
   }
 
   /** Overwrites one sector in place. */
-  private static void writeCounter(Path file, Counter newCounter) throws IOException {
-    Files.write(file, newCounter.encode(), CREATE, WRITE, DSYNC);
+  private static void writeCounter(Path file, byte[] bytes) throws IOException {
+    Files.write(file, bytes, CREATE, WRITE, DSYNC);
   }
 
   /**
@@ -459,12 +547,16 @@ public final class RollbackDetector implements Closeable {
 
   /** Empty if file is missing or damaged. Throws if a later start may be able to read it. */
   private Optional<Counter> readWitness(Path file) throws IOException, InterruptedException {
+    return Counter.decode(readWitnessBytes(file));
+  }
+
+  private byte[] readWitnessBytes(Path file) throws IOException, InterruptedException {
     try {
-      return Counter.decode(callWithTimeout(() -> Files.readAllBytes(file)));
+      return callWithTimeout(() -> Files.readAllBytes(file));
     } catch (ExecutionException | TimeoutException e) {
       // mutation rollback-unreadable-witness: replace `NoSuchFileException` with `IOException`
       if (e.getCause() instanceof NoSuchFileException) {
-        return Optional.empty();
+        return new byte[0];
       }
       throw new IOException(
           ("cannot read %s, which shows whether the data directory is an old copy (%s); give this"

@@ -375,6 +375,7 @@ public final class ClusterProblems {
     if (missingIds.isEmpty() || group.recoveringNodeIds().isEmpty() || !damaged.isEmpty()) {
       return "An election is in progress. If this lasts, check that the nodes can reach each"
           + " other's peer addresses."
+          + explainRelocation(group, statuses)
           + (damaged.isEmpty() ? "" : explainWaitBesideDamage(group));
     }
     String command =
@@ -386,6 +387,25 @@ public final class ClusterProblems {
             + " they may hold commits that no other node has: "
             + DATA_LOSS_REMEDY)
         .formatted(group.recoveringNodeIds(), missingIds, missingIds, command);
+  }
+
+  private static String explainRelocation(GroupSummary group, Map<Integer, NodeStatus> statuses) {
+    List<Integer> nodeIds =
+        statuses.values().stream()
+            .filter(
+                status ->
+                    status.getReplicasList().stream()
+                        .anyMatch(
+                            replica ->
+                                replica.getGroup() == group.group() && replica.getRelocated()))
+            .map(NodeStatus::getNodeId)
+            .sorted()
+            .toList();
+    return nodeIds.isEmpty()
+        ? ""
+        : (" Nodes %s have started on another machine or without their outside counters, so their"
+                + " data directories may be old copies. If they are current, run 'cedartx cluster trust-disks'.")
+            .formatted(nodeIds);
   }
 
   /** Beside a lost non-voter, unverified voters need a trust, which loses nothing. */

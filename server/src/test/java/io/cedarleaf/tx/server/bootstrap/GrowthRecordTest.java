@@ -119,9 +119,11 @@ class GrowthRecordTest {
   }
 
   @Test
-  void directoryOfAnEarlierReleaseGetsAFileAtItsFirstStart() throws Exception {
+  void directoryOfAnEarlierReleaseNeedsTheFileAtEachStart() throws Exception {
     Files.delete(getGrowthFile(firstVolume));
     restoreCopy(firstVolume, oldCopy.toBuilder().clearGrowthFiles().build());
+    assertThat(tryToStart(firstVolume)).isFalse();
+    Files.writeString(getGrowthFile(firstVolume), "end\n");
     assertThat(tryToStart(firstVolume)).isTrue();
 
     Files.delete(getGrowthFile(firstVolume));
@@ -176,7 +178,11 @@ class GrowthRecordTest {
     String clusterId = oldCopy.getClusterMap().getClusterId();
     var growth =
         new GrowthRecord(
-            secondVolume.resolve("joiner"), clusterId, 1, List.of(sharedFile.toString()));
+            secondVolume.resolve("joiner"),
+            clusterId,
+            1,
+            List.of(sharedFile.toString()),
+            /* isRehearsal= */ false);
     assertThat(growth.isLost()).isFalse();
     assertThat(growth.readAddresses()).containsExactly("127.0.0.1:1002");
     assertThat(growth.readMapVersion()).isZero();
@@ -197,7 +203,9 @@ class GrowthRecordTest {
   void joinerWithoutARecordedFileReadsTheSharedFileUntilItHasItsOwn() throws Exception {
     Files.writeString(getGrowthFile(firstVolume), "127.0.0.1:1002\nend\n");
     String clusterId = oldCopy.getClusterMap().getClusterId();
-    var growth = new GrowthRecord(firstVolume.resolve("joiner"), clusterId, 1, List.of());
+    var growth =
+        new GrowthRecord(
+            firstVolume.resolve("joiner"), clusterId, 1, List.of(), /* isRehearsal= */ false);
     assertThat(growth.readAddresses()).containsExactly("127.0.0.1:1002");
 
     growth.writeAddresses(PEERS, 0);

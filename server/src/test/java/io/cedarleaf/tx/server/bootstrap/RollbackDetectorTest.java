@@ -36,6 +36,7 @@ class RollbackDetectorTest {
   private static final NodeMetadata METADATA = createMetadata();
 
   @TempDir private Path volume;
+  @TempDir private Path interfaceDirectory;
   private Path original;
   private Path witnessFile;
 
@@ -273,20 +274,64 @@ class RollbackDetectorTest {
     assertThat(startsAsOldCopy(directory)).isFalse();
   }
 
-  /** The replacement has recovered only its replica of group 0. */
   @Test
+  @DetectsMutation(
+      name = "rollback-dormant-group",
+      rule =
+          "A directory stays current for the groups in which its replacement has not taken part.")
   void acceptsAReplicaWhoseReplacementHasNotRecovered() throws Exception {
+    Path replacement = runReplacement("0.outdated", "0.dormant");
+    assertThat(startsAsOldCopy(replacement)).isFalse();
+    assertThat(replacement.resolve("marks/1.outdated")).exists();
+
+    assertThat(startsAsOldCopy(original)).isTrue();
+    runNode(original, METADATA);
+    assertThat(original.resolve("marks/1.outdated")).doesNotExist();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-participated-group",
+      rule =
+          "A directory is old for each group in which its replacement has voted or known a leader.")
+  void recognizesAReplicaWhoseReplacementHasKnownALeader() throws Exception {
+    runReplacement("0.outdated", "0.dormant", "1.dormant");
+    runNode(original, METADATA);
+    assertThat(original.resolve("marks/1.outdated")).exists();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-dormant-base",
+      rule = "A copy from before the replaced directory's last count is old for every group.")
+  void recognizesAnOlderCopyBesideADormantReplacement() throws Exception {
+    Path copy = copyDirectory(original, "copy");
+    runNode(original, METADATA);
+    runReplacement("0.outdated", "0.dormant");
+    runNode(copy, METADATA);
+    assertThat(copy.resolve("marks/1.outdated")).exists();
+  }
+
+  @Test
+  void recognizesACopyOnceTheDormantGroupsOriginalHasRunAgain() throws Exception {
+    Path copy = copyDirectory(original, "copy");
+    runReplacement("0.outdated", "0.dormant");
+    runNode(original, METADATA);
+    runNode(copy, METADATA);
+    assertThat(copy.resolve("marks/1.outdated")).exists();
+  }
+
+  /** Runs an empty directory, whose replicas end the marks with endedMarkNames. */
+  private Path runReplacement(String... endedMarkNames) throws Exception {
     Path replacement = createEmptyDirectory("replacement");
     try (var detector = createDetector(replacement, Duration.ofMinutes(1))) {
       detector.markReplicasIfRolledBack();
-      Files.delete(replacement.resolve("marks/0.outdated"));
+      for (String name : endedMarkNames) {
+        Files.delete(replacement.resolve("marks", name));
+      }
       detector.startCounting(METADATA::getClusterMap, _ -> LogEnd.ZERO);
     }
-    assertThat(replacement.resolve("marks/1.outdated")).exists();
-    assertThat(startsAsOldCopy(original)).isTrue();
-
-    KnownBug.expectFailure(
-        "H65", "1.outdated", () -> assertThat(original.resolve("marks/1.outdated")).doesNotExist());
+    return replacement;
   }
 
   @Test
@@ -475,13 +520,46 @@ class RollbackDetectorTest {
         "H67", "isOldCopy", () -> assertThat(isOldCopy).as("isOldCopy").isFalse());
   }
 
-  /** A limit of the fault model in docs/guarantees.md: a moved disk has the same files. */
+  /** A moved disk has the same files, so neither counts as an old copy. */
   @Test
-  void acceptsAnOldCopyOnAnotherMachine() throws Exception {
+  @DetectsMutation(
+      name = "rollback-relocated-mark",
+      rule = "A directory that has left its outside counter is relocated, unlike a new one.")
+  void marksACopyOnAnotherMachineAsRelocated() throws Exception {
     Path copy = copyDirectory(original, "copy");
     assertThat(startsAsOldCopy(original)).isFalse();
+    assertThat(original.resolve("marks/0.relocated")).doesNotExist();
     Files.delete(witnessFile);
     assertThat(startsAsOldCopy(copy)).isFalse();
+    assertThat(copy.resolve("marks/0.relocated")).exists();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-changed-machine",
+      rule =
+          "A matching outside counter verifies nothing on a machine with other hardware addresses.")
+  void marksAWholeMachineOnOtherHardwareAsRelocated() throws Exception {
+    writeInterface("eth0", "02:00:00:00:00:01", /* assignType= */ 0);
+    assertThat(startsUnverified(original)).isFalse();
+    writeInterface("eth1", "02:00:00:00:00:02", /* assignType= */ 0);
+    assertThat(startsUnverified(original)).isFalse();
+    writeInterface("eth0", "02:00:00:00:00:03", /* assignType= */ 1);
+    writeInterface("eth1", "02:00:00:00:00:04", /* assignType= */ 1);
+    assertThat(startsUnverified(original)).isFalse();
+
+    writeInterface("eth0", "02:00:00:00:00:05", /* assignType= */ 0);
+    assertThat(startsUnverified(original)).isTrue();
+    assertThat(original.resolve("marks/0.relocated")).exists();
+    assertThat(startsUnverified(original)).isFalse();
+    Files.writeString(original.resolve("counter.machine"), "damaged\nfile\n");
+    assertThat(startsUnverified(original)).isFalse();
+  }
+
+  private void writeInterface(String name, String address, int assignType) throws IOException {
+    Files.createDirectories(interfaceDirectory.resolve(name, "device"));
+    Files.writeString(interfaceDirectory.resolve(name, "address"), address + "\n");
+    Files.writeString(interfaceDirectory.resolve(name, "addr_assign_type"), assignType + "\n");
   }
 
   /** An open of a named pipe blocks until its other end is opened. */
@@ -507,36 +585,38 @@ class RollbackDetectorTest {
     return volume.resolve(name);
   }
 
-  private static boolean startsAsOldCopy(Path directory) throws Exception {
+  private boolean startsAsOldCopy(Path directory) throws Exception {
     runNode(directory, METADATA);
     return Files.exists(directory.resolve("marks/0.outdated"));
   }
 
-  private static boolean startsUnverified(Path directory) throws Exception {
+  private boolean startsUnverified(Path directory) throws Exception {
     Path mark = directory.resolve("marks/0.unverified");
     Files.deleteIfExists(mark);
     runNode(directory, METADATA);
     return Files.exists(mark);
   }
 
-  private static void runNode(Path directory, NodeMetadata metadata) throws Exception {
+  private void runNode(Path directory, NodeMetadata metadata) throws Exception {
     var marks = new DiskDirectory(directory.resolve("marks"));
-    try (var detector = new RollbackDetector(directory, marks, metadata, Duration.ofMinutes(1))) {
+    try (var detector =
+        new RollbackDetector(
+            directory, marks, metadata, Duration.ofMinutes(1), interfaceDirectory)) {
       detector.markReplicasIfRolledBack();
       detector.startCounting(metadata::getClusterMap, _ -> LogEnd.ZERO);
     }
   }
 
-  private static RollbackDetector createDetector(Path directory, Duration timeout)
-      throws IOException {
+  private RollbackDetector createDetector(Path directory, Duration timeout) throws IOException {
     var marks = new DiskDirectory(directory.resolve("marks"));
-    return new RollbackDetector(directory, marks, METADATA, timeout);
+    return new RollbackDetector(directory, marks, METADATA, timeout, interfaceDirectory);
   }
 
   private static NodeMetadata createMetadata() {
     var metadata = NodeMetadata.newBuilder().setLoopCount(1);
     metadata.getClusterMapBuilder().addShardsBuilder().addNodeIds(0);
     metadata.getClusterMapBuilder().getMetadataBuilder().addNodeIds(0);
+    metadata.getClusterMapBuilder().getVersionsBuilder().setActive(2);
     return metadata.build();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,20 @@ class UnverifiedDiskStatusTest {
     assertThat(findStallProblem(createPlacement(), /* isLastReplicaLost= */ false))
         .contains("An election is in progress")
         .doesNotContain("trust");
+  }
+
+  @Test
+  void advisesTrustForRelocatedDisks() {
+    var map = ClusterMap.newBuilder().addShards(createPlacement()).setMetadata(createPlacement());
+    Map<Integer, NodeStatus> statuses = new HashMap<>();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      map.addNodesBuilder().setNodeId(nodeId);
+      NodeStatus.Builder status = createStatus(nodeId, /* isLost= */ false).toBuilder();
+      status.getReplicasBuilder(0).setRelocated(nodeId < 2);
+      statuses.put(nodeId, status.build());
+    }
+    assertThat(String.join("\n", ClusterStatus.create(map.build(), statuses).problems()))
+        .containsSubsequence("Nodes [0, 1] have started on another machine", "trust-disks");
   }
 
   private static GroupPlacement.Builder createPlacement() {

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.server.frame.ChunkHeader;
 import io.cedarleaf.tx.server.frame.FrameWriter;
 import io.cedarleaf.tx.server.frame.RecordKind;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
+import io.cedarleaf.tx.server.membership.Upgrades;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.testing.RecordedFormats;
@@ -80,7 +81,9 @@ class RecordedFrameTest {
       }
     }
     for (ReplicaMarks.Kind kind : ReplicaMarks.Kind.values()) {
-      lines.add("mark " + kind);
+      if (kind.getMinVersion() == Upgrades.FIRST_VERSION) {
+        lines.add("mark " + kind);
+      }
     }
     formats.verifyOutput("data-directory.txt", lines);
   }

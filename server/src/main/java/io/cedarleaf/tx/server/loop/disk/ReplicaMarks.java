@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
+import io.cedarleaf.tx.server.membership.Upgrades;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
 import io.cedarleaf.tx.storage.runtime.WorkerGroup;
@@ -46,6 +47,10 @@ public final class ReplicaMarks {
      * replica is admitted.
      */
     UNVERIFIED,
+    /** Accompanies UNVERIFIED if the directory has left its outside counter or its machine. */
+    RELOCATED,
+    /** Accompanies OUTDATED until the replica votes or knows a leader. */
+    DORMANT,
     /** Rows of the store. Ends when a snapshot has replaced them. */
     DAMAGED,
     /** Rows, on purpose, for an install. A crash during an install must not count as damage. */
@@ -56,7 +61,12 @@ public final class ReplicaMarks {
     /** Possibly correct rows. {@code Quarantine} adds and removes this mark. */
     QUARANTINED,
     /** Accompanies QUARANTINED while no majority of the group agrees. */
-    INCONSISTENT
+    INCONSISTENT;
+
+    /** Returns the first cluster version that has this mark. */
+    public int getMinVersion() {
+      return this == RELOCATED || this == DORMANT ? 2 : 1;
+    }
   }
 
   /** The state of a running replica that ends its marks. */
@@ -188,6 +198,17 @@ public final class ReplicaMarks {
     directory.sync();
   }
 
+  /** Like markUnverifiedReplicas, with kind, for the groups that satisfy groupFilter. */
+  public static void markReplicas(
+      LogDirectory directory, ClusterMap map, int nodeId, Kind kind, IntPredicate groupFilter)
+      throws IOException {
+    // Release 0.8.0 would never remove such a mark.
+    if (Upgrades.getActiveVersion(map) >= kind.getMinVersion()) {
+      createMarks(directory, map, nodeId, kind, groupFilter);
+      directory.sync();
+    }
+  }
+
   /** Returns whether map gives nodeId a replica in groupFilter without an OUTDATED mark. */
   public static boolean hasCurrentReplica(
       Set<String> markNames, ClusterMap map, int nodeId, IntPredicate groupFilter) {
@@ -306,16 +327,17 @@ public final class ReplicaMarks {
                 switch (kind) {
                   case NEW, ADDED, COPIED, QUARANTINED, INCONSISTENT -> true;
                   case LOST, OUTDATED -> replica.getRaft().isLost();
-                  case UNVERIFIED -> replica.getRaft().isRecovering();
+                  case UNVERIFIED, RELOCATED -> replica.getRaft().isRecovering();
+                  case DORMANT -> !replica.getRaft().hasParticipated();
                   case DAMAGED -> replica.isDamaged();
                   case ERASED -> replica.getRaft().getStoreState().isErased();
                 };
             if (!applies && hasMark(group, kind)) {
               removeMark(group, kind);
               // The replica of a wiped directory has both LOST and OUTDATED, and counts once.
-              if (kind != Kind.ERASED
-                  && kind != Kind.UNVERIFIED
-                  && !(kind == Kind.LOST && hasMark(group, Kind.OUTDATED))) {
+              if (kind == Kind.DAMAGED
+                  || kind == Kind.OUTDATED
+                  || (kind == Kind.LOST && !hasMark(group, Kind.OUTDATED))) {
                 context.countEvent(LoopEvent.REPLICA_REPAIRED);
               }
             }
@@ -361,7 +383,7 @@ public final class ReplicaMarks {
     return Ints.tryParse(name.substring(0, Math.max(0, name.indexOf('.'))));
   }
 
-  private static String formatName(int group, Kind kind) {
+  public static String formatName(int group, Kind kind) {
     return group + formatSuffix(kind);
   }
 

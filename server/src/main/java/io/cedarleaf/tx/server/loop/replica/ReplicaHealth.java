@@ -96,6 +96,7 @@ public final class ReplicaHealth {
         .setDiskSpace(disk.getSpaceMonitor().getSpace())
         .setRecovering(raft.isRecovering())
         .setLost(raft.isLost())
+        .setRelocated(raft.isRelocated())
         .setLacksData(raft.lacksData())
         .setDamage(raft.getStoreState().damage())
         .setInconsistent(isInconsistent())

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
@@ -36,6 +37,9 @@ class DeadShardIsolationTest extends Scenario {
               OPTIONS.maxDirectTimestampNodeCount()));
 
   @Test
+  @DetectsMutation(
+      name = "scan-visited-keys",
+      rule = "The keys in use that a scan visits are bounded by its limit.")
   void scanWithSmallLimitVisitsFewStrandedIntents() {
     int intentCount = 5_000;
     strandIntents(
@@ -47,10 +51,7 @@ class DeadShardIsolationTest extends Scenario {
     cluster.advanceMillis(100);
 
     long visitCount = cluster.getEventCount(Event.RANGE_KEY_VISITED);
-    KnownBug.expectFailure(
-        "H302",
-        "visited keys",
-        () -> assertThat(visitCount).as("visited keys").isLessThan(intentCount / 5));
+    assertThat(visitCount).as("visited keys").isLessThan(intentCount / 5);
   }
 
   @Test

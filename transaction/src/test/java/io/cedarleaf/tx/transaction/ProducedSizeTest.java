@@ -299,6 +299,24 @@ class ProducedSizeTest extends Scenario {
     pending.awaitCommit();
   }
 
+  @Test
+  void commitThatOvertakesItsStagingIsDigestedOffTheLoop() {
+    List<Step> steps = createLargePuts("v");
+    home.holdCommits();
+    startStage(0, steps);
+    cluster.advanceMillis(100);
+    PendingResponse pending = startCommit(id, steps.toArray(Step[]::new));
+    cluster.advanceMillis(100);
+    home.getLeader().holdLoads("computeInBackground");
+
+    home.releaseCommits();
+    cluster.advanceMillis(100);
+
+    assertThat(pending.isDone()).isFalse();
+    home.getLeader().releaseLoads();
+    pending.awaitCommit();
+  }
+
   private List<Step> createLargePuts(String character) {
     ByteString value = ByteString.copyFromUtf8(character.repeat(3 << 19));
     return IntStream.range(0, 3)

@@ -1,12 +1,15 @@
 package io.cedarleaf.tx.transaction;
 
+import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.checkRange;
 import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.Steps.deleteRange;
 import static io.cedarleaf.tx.api.Steps.key;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -15,8 +18,13 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.fake.MemoryStore;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.transaction.runtime.Event;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +75,9 @@ class SkippedRowsTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "watch-partial-page",
+      rule = "A watch whose first read times out returns its last page, with the cursor.")
   void watchIsAnsweredIfItsPagesTakeLongerThanOneTimeout() {
     commitForEachKey(5_000, job -> put(job, OLD, ANY));
     long since = takeSnapshot();
@@ -83,10 +94,43 @@ class SkippedRowsTest extends Scenario {
     cluster.advanceMillis(2 * Limits.DEFAULT_TIMEOUT_MILLIS);
 
     Response response = watch.awaitResponse();
-    KnownBug.expectFailure(
-        "H321",
-        "timed out before its first read",
-        () -> assertThat(response.hasReadResult()).as("%s", response).isTrue());
+    assertThat(response.hasReadResult()).as("%s", response).isTrue();
+    var page = response.getReadResult();
+    while (page.getRecordsCount() == 0) {
+      assertThat(page.getCursor().isEmpty()).isFalse();
+      page = submit(Request.newBuilder().setScan(scan.setCursor(page.getCursor()))).awaitRead();
+    }
+    assertThat(page.getRecords(0).getKey()).isEqualTo(KEY);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "range-repeated-deletions",
+      rule = "Overlapping range deletions visit a named key once.")
+  void overlappingDeletionsVisitEachNamedKeyOnce() {
+    int keyCount = 500;
+    List<Step> steps = new ArrayList<>();
+    IntStream.range(0, keyCount)
+        .forEach(index -> steps.add(add(createKey(PARTICIPANT, "job/" + index), 1)));
+    steps.addAll(
+        Collections.nCopies(100, deleteRange(ItemRange.ofPrefix(KEY.getPartition(), "job/"))));
+
+    commit(PARTICIPANT, steps.toArray(Step[]::new));
+
+    assertThat(cluster.getEventCount(Event.RANGE_KEY_VISITED)).isLessThan(3L * keyCount);
+    assertThat(read(createKey(PARTICIPANT, "job/7")).getCounter()).isZero();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "range-deletion-after-step",
+      rule = "A range deletion covers a key that was written since the previous one.")
+  void secondDeletionCoversKeyWrittenAfterFirst() {
+    Step deletion = deleteRange(ItemRange.ofPrefix(KEY.getPartition(), ""));
+
+    commit(PARTICIPANT, add(KEY, 1), deletion, add(KEY, 2), deletion, add(KEY, 4));
+
+    assertThat(read(KEY).getCounter()).isEqualTo(4);
   }
 
   /** Commits write VERSION_COUNT times, and returns the cursor moves of collecting its versions. */

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.wire.ByteRange;
 import io.cedarleaf.tx.api.wire.KeyView;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -34,6 +35,9 @@ public final class EncodedKey implements Comparable<EncodedKey> {
   private static final VarHandle BIG_ENDIAN_INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** From this length on, an intrinsic compares faster than a loop. */
+  private static final int MIN_VECTORIZED_BYTES = 64;
 
   private DirectBuffer buffer = EMPTY_BUFFER;
   private int offset;
@@ -178,6 +182,14 @@ public final class EncodedKey implements Comparable<EncodedKey> {
   @Override
   public int compareTo(EncodedKey key) {
     int commonLength = Math.min(length, key.length);
+    byte[] array = buffer.byteArray();
+    byte[] otherArray = key.buffer.byteArray();
+    if (commonLength >= MIN_VECTORIZED_BYTES && array != null && otherArray != null) {
+      int start = buffer.wrapAdjustment() + offset;
+      int otherStart = key.buffer.wrapAdjustment() + key.offset;
+      return Arrays.compareUnsigned(
+          array, start, start + length, otherArray, otherStart, otherStart + key.length);
+    }
     int index = 0;
     while (index + Long.BYTES <= commonLength
         && buffer.getLong(offset + index) == key.buffer.getLong(key.offset + index)) {

@@ -15,11 +15,13 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.key.CursorScope;
+import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.key.RecordKey;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.shard.ScanPage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class RangeScanner {
   private final Cursor cursor;
   private final RecordReader reader;
   private final ScanRequest request;
+  private final @Nullable RecordKey stopKey;
   private final long snapshot;
   private final ReadResult.Builder result;
   private int skippedCount;
@@ -46,19 +49,19 @@ final class RangeScanner {
   /** In a reverse scan, the value of the row that the cursor has left, if it was loaded. */
   private byte @Nullable [] passedValue;
 
-  RangeScanner(
-      int group, View view, RecordReader reader, ScanRequest request, boolean listsAllKeys) {
+  RangeScanner(int group, View view, RecordReader reader, ScanPage page) {
     this.group = group;
     this.view = view;
     this.reader = reader;
-    this.request = request;
+    request = page.request();
+    stopKey = page.stopKey() == null ? null : RecordKey.prependGroup(group, page.stopKey());
     cursor = view.getCursor(Table.DATA);
     snapshot = request.getSnapshot();
     result =
         ReadResult.newBuilder()
             .setSnapshot(snapshot)
             .setKeysOnly(request.getKeysOnly())
-            .setListsAllKeys(listsAllKeys);
+            .setListsAllKeys(page.listsAllKeys());
   }
 
   Response scanPage() {
@@ -66,21 +69,25 @@ final class RangeScanner {
     byte[] startRow = RecordKey.prependGroup(group, range.start()).getStart();
     byte[] endRow = RecordKey.prependGroup(group, range.end()).getStart();
     if (!request.getCursor().isEmpty()) {
-      RecordKey firstKey = decodeCursor();
-      if (firstKey == null || !range.containsKey(firstKey.toEncodedKey())) {
+      EncodedKey firstKey = ScanPage.decodeFirstKey(request);
+      if (firstKey == null) {
         return RecordReader.createRefusal(
             RefusalCode.INVALID_ARGUMENT, "cursor must come from a scan of the same range");
       }
       if (request.getReverse()) {
-        endRow = firstKey.createEnd();
+        endRow = RecordKey.prependGroup(group, firstKey).createEnd();
       } else {
-        startRow = firstKey.getStart();
+        startRow = RecordKey.prependGroup(group, firstKey).getStart();
       }
     }
     if (request.getReverse()) {
-      scanBackward(startRow, endRow);
+      scanBackward(stopKey == null ? startRow : stopKey.createEnd(), endRow);
     } else {
-      scanForward(startRow, endRow);
+      scanForward(startRow, stopKey == null ? endRow : stopKey.getStart());
+    }
+    // mutation scan-stop-key-cursor: replace condition with `false`
+    if (stopKey != null && result.getCursor().isEmpty()) {
+      endPageBefore(stopKey);
     }
     Response response = Response.newBuilder().setReadResult(result).build();
     // The records cache their sizes, which the event loop would otherwise compute.
@@ -156,13 +163,16 @@ final class RangeScanner {
             ? ++skippedCount <= RecordReader.MAX_SKIPPED_KEY_COUNT
             : tryAddRecord(recordKey, row, isAtRow);
     if (!fits) {
-      ByteString position =
-          ByteString.copyFrom(Longs.toByteArray(snapshot))
-              .concat(ByteString.copyFromUtf8(recordKey.decodeItem()));
-      result.setCursor(
-          CursorScope.ofScan(request, result.getListsAllKeys()).encodeCursor(position));
+      endPageBefore(recordKey);
     }
     return fits;
+  }
+
+  private void endPageBefore(RecordKey recordKey) {
+    ByteString position =
+        ByteString.copyFrom(Longs.toByteArray(snapshot))
+            .concat(ByteString.copyFromUtf8(recordKey.decodeItem()));
+    result.setCursor(CursorScope.ofScan(request, result.getListsAllKeys()).encodeCursor(position));
   }
 
   private boolean isListed(RecordKey recordKey, byte[] row) {
@@ -215,15 +225,5 @@ final class RangeScanner {
       reader.readLog(record, recordKey, ByteString.EMPTY, snapshot, Limits.DEFAULT_PAGE_SIZE);
     }
     return record;
-  }
-
-  /** Returns the first key of the page, or null if the request's cursor is malformed. */
-  private @Nullable RecordKey decodeCursor() {
-    ByteString position = CursorScope.getPosition(request.getCursor());
-    if (position.size() < Long.BYTES || !position.substring(Long.BYTES).isValidUtf8()) {
-      return null;
-    }
-    return RecordKey.encodeKey(
-        group, Steps.key(request.getPartition(), position.substring(Long.BYTES).toStringUtf8()));
   }
 }

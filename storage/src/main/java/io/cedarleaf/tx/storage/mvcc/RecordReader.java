@@ -18,7 +18,6 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.key.CursorScope;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
@@ -28,6 +27,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.shard.PendingRanges;
 import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
+import io.cedarleaf.tx.storage.shard.ScanPage;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ShardStore.MaskedKeys;
 import java.nio.ByteBuffer;
@@ -227,8 +227,8 @@ final class RecordReader {
     return Response.newBuilder().setReadResult(result).build();
   }
 
-  Response scanRecords(ScanRequest request, boolean listsAllKeys) {
-    return new RangeScanner(group, view, this, request, listsAllKeys).scanPage();
+  Response scanRecords(ScanPage page) {
+    return new RangeScanner(group, view, this, page).scanPage();
   }
 
   long getResultBytes() {

@@ -24,7 +24,6 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
@@ -57,6 +56,7 @@ import io.cedarleaf.tx.storage.shard.ChangeCache;
 import io.cedarleaf.tx.storage.shard.ChangeRows;
 import io.cedarleaf.tx.storage.shard.PendingRanges;
 import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
+import io.cedarleaf.tx.storage.shard.ScanPage;
 import io.cedarleaf.tx.storage.shard.ShardStore.Expiry;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ShardStore.MaskedKeys;
@@ -385,13 +385,8 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public void scanRecords(
-      ScanRequest request, boolean listsAllKeys, int timeoutMillis, Consumer<Response> callback) {
-    loadResult(
-        /* isPoint= */ false,
-        timeoutMillis,
-        reader -> reader.scanRecords(request, listsAllKeys),
-        callback);
+  public void scanRecords(ScanPage page, int timeoutMillis, Consumer<Response> callback) {
+    loadResult(/* isPoint= */ false, timeoutMillis, reader -> reader.scanRecords(page), callback);
   }
 
   @Override

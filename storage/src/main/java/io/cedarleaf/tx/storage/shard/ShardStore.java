@@ -187,12 +187,13 @@ public interface ShardStore extends SplitStore {
    * not check.
    */
   default void scanRecords(ScanRequest request, int timeoutMillis, Consumer<Response> callback) {
-    scanRecords(request, /* listsAllKeys= */ false, timeoutMillis, callback);
+    scanRecords(
+        new ScanPage(request, /* listsAllKeys= */ false, /* stopKey= */ null),
+        timeoutMillis,
+        callback);
   }
 
-  /** See ReadResult.lists_all_keys. */
-  void scanRecords(
-      ScanRequest request, boolean listsAllKeys, int timeoutMillis, Consumer<Response> callback);
+  void scanRecords(ScanPage page, int timeoutMillis, Consumer<Response> callback);
 
   void putFinalRecord(TransactionId id, FinalRecord finalRecord);
 

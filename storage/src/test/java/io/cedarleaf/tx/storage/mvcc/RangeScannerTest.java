@@ -12,6 +12,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.shard.PendingRanges;
+import io.cedarleaf.tx.storage.shard.ScanPage;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,8 @@ class RangeScannerTest {
       assertThatThrownBy(
               () ->
                   new RecordReader(1, view, PendingRanges.NONE)
-                      .scanRecords(scan, /* listsAllKeys= */ false))
+                      .scanRecords(
+                          new ScanPage(scan, /* listsAllKeys= */ false, /* stopKey= */ null)))
           .hasMessageContaining("a row was removed during the scan");
     }
   }

@@ -102,35 +102,40 @@ public final class Coordinator {
       request.clientTimestamp = Math.max(request.clientTimestamp, step.getConditionTimestamp());
     }
     request.fingerprint = commit.fingerprint;
-    StagedTransaction open = leadership.state.openRecords.get(commit.idHigh, commit.idLow);
-    // mutation size-repeated-step-digests: replace condition with `true`
-    if (open == null || open.getSizeBytes() < DigestComputation.MAX_TASK_BYTES) {
-      records.loadRecord(commit.idHigh, commit.idLow, request);
-    } else {
-      digestRepeatedSteps(request, open);
-    }
+    records.loadRecord(commit.idHigh, commit.idLow, request);
   }
 
-  /** Digests the steps that request has inline although they are staged, and loads its record. */
-  private void digestRepeatedSteps(CommitRequestState request, StagedTransaction open) {
+  /**
+   * Starts to digest the steps that request has inline although they are staged, if that is too
+   * much for the loop. Returns whether it has; request then starts over.
+   */
+  private boolean tryDigestRepeatedSteps(CommitRequestState request, StagedTransaction open) {
+    if (open.getSizeBytes() < DigestComputation.MAX_TASK_BYTES) {
+      return false;
+    }
     List<Integer> indexes = new ArrayList<>();
     List<Step> steps = new ArrayList<>();
     for (StepReader step = readSteps(request.commit); step.next(); ) {
-      if (open.findStep(step.getStepIndex()) != null) {
+      if (open.findStep(step.getStepIndex()) != null
+          && !request.digestsByIndex.containsKey(step.getStepIndex())) {
         indexes.add(step.getStepIndex());
         steps.add(step.decodeStep());
       }
+    }
+    if (!DigestComputation.needsBackground(steps)) {
+      return false;
     }
     DigestComputation.computeDigests(
         leadership,
         steps,
         digests -> {
-          request.digestsByIndex = new HashMap<>();
+          request.digestsByIndex = new HashMap<>(request.digestsByIndex);
           for (int index = 0; index < digests.size(); index++) {
             request.digestsByIndex.put(indexes.get(index), digests.get(index));
           }
           records.loadRecord(request.commit.idHigh, request.commit.idLow, request);
         });
+    return true;
   }
 
   private ByteString getDigest(CommitRequestState request, StepReader step) {
@@ -266,6 +271,10 @@ public final class Coordinator {
               step -> open != null && open.findStep(step.getStepIndex()) != null)) {
         throw new InvalidRequestException(
             RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
+      }
+      // mutation size-repeated-step-digests: replace condition with `false`
+      if (open != null && tryDigestRepeatedSteps(request, open)) {
+        return false;
       }
       StepGroups steps = groupSteps(request, open);
       // mutation budget-staged-values: replace `open.getSizeBytes()` with `0`

@@ -35,6 +35,9 @@ final class Watch {
   /** The answer at the end of the wait. */
   @Nullable Response emptyResponse;
 
+  /** The last page with a cursor. It answers a first read that needs more than the timeout. */
+  @Nullable Response partialResponse;
+
   /** When the first read ended. */
   long waitStartNanos;
 

@@ -159,6 +159,8 @@ final class WatchTable {
       }
       watch.skipPage(response.getReadResult());
       if (!response.getReadResult().getCursor().isEmpty()) {
+        // mutation watch-partial-page: delete statement
+        watch.partialResponse = response;
         submitRead(watch);
         return;
       }
@@ -226,10 +228,11 @@ final class WatchTable {
     }
     while (!activeWatches.isEmpty() && context.hasPassed(activeWatches.first().deadlineNanos)) {
       Watch watch = activeWatches.first();
+      Response page = watch.emptyResponse != null ? watch.emptyResponse : watch.partialResponse;
       finishWatch(
           watch,
-          watch.emptyResponse != null
-              ? watch.emptyResponse
+          page != null
+              ? page
               : Messages.createRefusal(
                   RefusalCode.UNAVAILABLE,
                   "the request timed out before its first read was answered"

@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.transaction.intent;
 
 import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.IntervalTree;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The ranges that the claims on a shard delete. Validations keep their number small. */
 public final class DeletionClaims {
@@ -17,14 +19,24 @@ public final class DeletionClaims {
 
   private final List<Deletion> deletions = new ArrayList<>();
 
+  /** An index of deletions. null after a change, until a key is searched. */
+  private @Nullable IntervalTree<Deletion> tree;
+
   public int size() {
     return deletions.size();
   }
 
   public List<Deletion> findDeletions(EncodedKey key) {
-    return deletions.isEmpty()
-        ? List.of()
-        : selectDeletions(deletion -> deletion.range.containsKey(key));
+    if (deletions.isEmpty()) {
+      return List.of();
+    }
+    if (tree == null) {
+      tree = new IntervalTree<>();
+      for (Deletion deletion : deletions) {
+        tree.addRange(deletion.range, deletion);
+      }
+    }
+    return tree.findValues(key);
   }
 
   public List<Deletion> findDeletions(KeyRange range) {
@@ -37,6 +49,7 @@ public final class DeletionClaims {
 
   void addDeletion(Deletion deletion) {
     deletions.add(deletion);
+    tree = null;
   }
 
   List<Deletion> findDeletions(Claim claim) {
@@ -44,8 +57,8 @@ public final class DeletionClaims {
   }
 
   void removeClaim(Claim claim) {
-    if (!deletions.isEmpty()) {
-      deletions.removeIf(deletion -> deletion.claim.equals(claim));
+    if (!deletions.isEmpty() && deletions.removeIf(deletion -> deletion.claim.equals(claim))) {
+      tree = null;
     }
   }
 

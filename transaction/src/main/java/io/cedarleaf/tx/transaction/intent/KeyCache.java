@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -63,11 +64,7 @@ public final class KeyCache {
 
   /** Returns the keys in ranges that have a claim. The result is valid until a key is added. */
   public Iterable<KeyState> findClaimedKeys(RangeIndex<?> ranges) {
-    if (sortedKeys == null && activeKeys.getSize() > MAX_UNSORTED_KEY_COUNT) {
-      var sorted = new TreeMap<EncodedKey, KeyState>();
-      activeKeys.forEachState(state -> sorted.put(state.key, state));
-      sortedKeys = sorted;
-    }
+    sortManyKeys();
     if (sortedKeys != null) {
       return Iterables.filter(ranges.selectValues(sortedKeys), this::visitKey);
     }
@@ -79,6 +76,33 @@ public final class KeyCache {
           }
         });
     return found;
+  }
+
+  /**
+   * Returns the keys in range that are in use, claimed or not, in order. The result is valid until
+   * a key is added.
+   */
+  public NavigableMap<EncodedKey, KeyState> selectKeys(KeyRange range) {
+    sortManyKeys();
+    if (sortedKeys != null) {
+      return sortedKeys.subMap(range.start(), true, range.end(), false);
+    }
+    var found = new TreeMap<EncodedKey, KeyState>();
+    activeKeys.forEachState(
+        state -> {
+          if (range.containsKey(state.key)) {
+            found.put(state.key, state);
+          }
+        });
+    return found;
+  }
+
+  private void sortManyKeys() {
+    if (sortedKeys == null && activeKeys.getSize() > MAX_UNSORTED_KEY_COUNT) {
+      var sorted = new TreeMap<EncodedKey, KeyState>();
+      activeKeys.forEachState(state -> sorted.put(state.key, state));
+      sortedKeys = sorted;
+    }
   }
 
   /** Returns whether state has a claim. */

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.intent;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.IntervalTree;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
+import io.cedarleaf.tx.transaction.intent.RangeIndex;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.ReplayCommand;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -116,6 +117,8 @@ final class ChangeReplayer {
           .getRanges()
           .ranges()
           .forEach(range -> ranges.add(range.keys()));
+      var maskedRanges = new RangeIndex<Boolean>();
+      ranges.forEach(range -> maskedRanges.mergeRange(range, true));
       long sizeBytes = 0;
       for (FeedTransaction transaction : batch.getTransactionsList()) {
         List<EncodedKey> writtenKeys = new ArrayList<>();
@@ -127,9 +130,8 @@ final class ChangeReplayer {
             writtenKeys.add(EncodedKey.encodeKey(change.getKey()));
           }
         }
-        // mutation standby-pending-range: replace `range::containsKey` with `_ -> false`
-        boolean isMasked =
-            ranges.stream().anyMatch(range -> writtenKeys.stream().anyMatch(range::containsKey));
+        // mutation standby-pending-range: replace `maskedRanges::containsKey` with `_ -> false`
+        boolean isMasked = writtenKeys.stream().anyMatch(maskedRanges::containsKey);
         if (isMasked
             || ranges.size() >= MAX_PENDING_RANGE_COUNT
             || sizeBytes >= ChangeWindow.BATCH_BYTES) {
@@ -140,6 +142,7 @@ final class ChangeReplayer {
         transactions.add(transaction);
         keys.addAll(writtenKeys);
         ranges.addAll(deletedRanges);
+        deletedRanges.forEach(range -> maskedRanges.mergeRange(range, true));
       }
     }
 

@@ -302,8 +302,7 @@ public final class Validation implements Waiter {
         foreignSnapshot = snapshot;
       }
       switch (step.getType()) {
-        case PUT, DELETE, ADD, APPEND, TRIM, CHECK ->
-            loadKey(validator.keys.getKey(step.getKey())).addStep(step);
+        case PUT, DELETE, ADD, APPEND, TRIM, CHECK -> addKeyStep(step);
         case DELETE_RANGE -> addRangeDeletion(step);
         case CHECK_RANGE -> {
           checks = checks == null ? new ArrayList<>() : checks;
@@ -329,9 +328,17 @@ public final class Validation implements Waiter {
     }
   }
 
+  private void addKeyStep(StepReader step) {
+    KeySteps steps = loadKey(validator.keys.getKey(step.getKey()));
+    steps.addStep(step);
+    if (rangeDeletions != null) {
+      // mutation range-deletion-after-step: delete statement
+      rangeDeletions.markUndeleted(steps);
+    }
+  }
+
   private void addRangeDeletion(StepReader step) {
     if (rangeDeletions == null) {
-      rangeDeletions = new RangeDeletions(validator);
       // The deletion also precedes the steps on keys that only later steps name.
       var other = new StepReader().wrap(request.steps, request.stepsOffset, request.stepsLength);
       while (other.next()) {
@@ -339,8 +346,9 @@ public final class Validation implements Waiter {
           loadKey(validator.keys.getKey(other.getKey()));
         }
       }
+      rangeDeletions = new RangeDeletions(validator, keys.subList(0, keyCount));
     }
-    rangeDeletions.addStep(step, keys.subList(0, keyCount));
+    rangeDeletions.addStep(step);
   }
 
   /** Returns the steps on key so far. */

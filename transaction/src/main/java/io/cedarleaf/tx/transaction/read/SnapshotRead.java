@@ -73,6 +73,11 @@ abstract class SnapshotRead implements TimestampWaiter {
   /** Calls {@link #waitIfBlocked} for each requested key that is in use. */
   abstract void findBlockers();
 
+  /** Returns whether findBlockers must continue once the present blockers are gone. */
+  boolean hasUnvisitedKeys() {
+    return false;
+  }
+
   /** Reads at the snapshot, and calls sendResult or sendResponse. */
   abstract void readRecords();
 
@@ -169,9 +174,24 @@ abstract class SnapshotRead implements TimestampWaiter {
   }
 
   final void removeBlocker() {
-    if (--blockerCount == 0 && isActive()) {
+    if (--blockerCount > 0 || !isActive()) {
+      return;
+    }
+    // mutation scan-further-blockers: replace condition with `false`
+    if (hasUnvisitedKeys()) {
+      // The caller may be iterating over the queues.
+      leadership.context.deferTask(this::findFurtherBlockers);
+    } else {
       finished = true;
       readRecords();
+    }
+  }
+
+  private void findFurtherBlockers() {
+    if (isActive()) {
+      blockerCount++;
+      findBlockers();
+      removeBlocker();
     }
   }
 

@@ -32,16 +32,21 @@ public final class DigestComputation {
   /** Passes the digest of each of steps to callback, unless leadership ends first. */
   public static void computeDigests(
       Leadership leadership, List<Step> steps, Consumer<List<ByteString>> callback) {
-    long sizeBytes = 0;
-    for (Step step : steps) {
-      sizeBytes += measureStep(step);
-    }
     // mutation size-background-digests: replace condition with `true`
-    if (sizeBytes < MAX_TASK_BYTES) {
+    if (!needsBackground(steps)) {
       callback.accept(digestSteps(leadership.context.digester, steps));
     } else {
       new DigestComputation(leadership, steps, callback).startTask();
     }
+  }
+
+  /** Returns whether computeDigests would call back in a later task. */
+  public static boolean needsBackground(List<Step> steps) {
+    long sizeBytes = 0;
+    for (Step step : steps) {
+      sizeBytes += measureStep(step);
+    }
+    return sizeBytes >= MAX_TASK_BYTES;
   }
 
   /** One task for all steps could count as a stalled disk. */

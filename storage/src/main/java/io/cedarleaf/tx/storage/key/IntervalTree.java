@@ -1,18 +1,18 @@
-package io.cedarleaf.tx.transaction.intent;
+package io.cedarleaf.tx.storage.key;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
-import io.cedarleaf.tx.storage.key.EncodedKey;
-import io.cedarleaf.tx.storage.key.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A set of ranges that may overlap. It is a treap, ordered by their starts. */
-final class IntervalTree<V> {
+public final class IntervalTree<V> {
   /** One range and its value. */
-  static final class Node<V> {
+  public static final class Node<V> {
     private final KeyRange range;
     private final V value;
 
@@ -38,7 +38,7 @@ final class IntervalTree<V> {
       maxEnd = range.end();
     }
 
-    KeyRange getRange() {
+    public KeyRange getRange() {
       return range;
     }
 
@@ -59,18 +59,25 @@ final class IntervalTree<V> {
   private @Nullable Node<V> root;
   private long nextSequence;
 
-  Node<V> addRange(KeyRange range, V value) {
+  public Node<V> addRange(KeyRange range, V value) {
     var node = new Node<>(range, value, nextSequence++);
     root = insertNode(root, node);
     return node;
   }
 
-  void removeRange(Node<V> node) {
+  public void removeRange(Node<V> node) {
     root = removeNode(requireNonNull(root), node);
   }
 
+  /** Returns the values of the ranges that have key. */
+  public List<V> findValues(EncodedKey key) {
+    List<V> values = new ArrayList<>();
+    visitSubtree(root, key, /* previousKey= */ null, values::add);
+    return values;
+  }
+
   /** Visits the ranges that have key, except those that start at or below previousKey. */
-  void visitRanges(EncodedKey key, @Nullable EncodedKey previousKey, Consumer<V> visitor) {
+  public void visitRanges(EncodedKey key, @Nullable EncodedKey previousKey, Consumer<V> visitor) {
     visitSubtree(root, key, previousKey, visitor);
   }
 

@@ -19,7 +19,6 @@ import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.fake.MemoryStore;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +38,9 @@ class SkippedRowsTest extends Scenario {
   private final MemoryStore rows = participant.getLeader().rows;
 
   @Test
+  @DetectsMutation(
+      name = "summary-of-deletions",
+      rule = "Many deleted keys are summarized before a range check meets them.")
   void rangeCheckSkipsNoKeysThatStoppedFeedRetains() {
     int keyCount = 3_000;
     var creation = CreateFeedRequest.newBuilder().setName("stopped");
@@ -53,25 +55,19 @@ class SkippedRowsTest extends Scenario {
     commit(PARTICIPANT, checkRange(KEY.getPartition(), "", snapshot));
 
     long moveCount = rows.getCursorMoveCount() - initialMoveCount;
-    KnownBug.expectFailure(
-        "H319",
-        "cursor moves",
-        () -> assertThat(moveCount).as("cursor moves").isLessThan(keyCount / 2));
+    assertThat(moveCount).as("cursor moves").isLessThan(keyCount / 2);
   }
 
   @Test
+  @DetectsMutation(
+      name = "collection-newest-covering-row",
+      rule = "A collection searches a key's covered rows once for each list.")
   void collectsRenewalsOfTtlAsCheaplyAsOtherVersions() {
     long plainMoveCount = countCollectionMoves(put(KEY, OLD, ANY));
 
     long moveCount = countCollectionMoves(put(KEY, OLD, ANY, Duration.ofHours(1)));
 
-    KnownBug.expectFailure(
-        "H303",
-        "cursor moves",
-        () ->
-            assertThat(moveCount)
-                .as("cursor moves")
-                .isLessThan(plainMoveCount + 4 * VERSION_COUNT));
+    assertThat(moveCount).as("cursor moves").isLessThan(plainMoveCount + 4 * VERSION_COUNT);
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.cedarleaf.tx.storage.blob;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.storage.kv.DamageException;
+import io.cedarleaf.tx.storage.kv.KeySummary;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.RowFormat;
+import io.cedarleaf.tx.storage.kv.SpanView;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import java.util.Arrays;
@@ -84,6 +86,11 @@ final class BlobView implements View {
     }
 
     @Override
+    public byte @Nullable [] seek(byte[] key, byte @Nullable [] endKey) {
+      return loadRow(rowCursor.seek(key, endKey));
+    }
+
+    @Override
     public byte @Nullable [] next() {
       return loadRow(rowCursor.next());
     }
@@ -91,6 +98,16 @@ final class BlobView implements View {
     @Override
     public byte @Nullable [] seekBefore(byte[] key) {
       return loadRow(rowCursor.seekBefore(key));
+    }
+
+    @Override
+    public byte @Nullable [] seekBefore(byte[] key, byte @Nullable [] startKey) {
+      return loadRow(rowCursor.seekBefore(key, startKey));
+    }
+
+    @Override
+    public @Nullable SpanView<KeySummary> getSummaries() {
+      return rowCursor.getSummaries();
     }
 
     @Override

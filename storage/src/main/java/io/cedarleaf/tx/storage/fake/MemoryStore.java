@@ -159,6 +159,12 @@ public final class MemoryStore implements KeyValueStore {
     return 20 << 10;
   }
 
+  /** Small, so that simulations record and skip spans. */
+  @Override
+  public int getMinSpanRowCount() {
+    return 2;
+  }
+
   /** Small, so that simulations evict heads. */
   @Override
   public long getRecordIndexBytes() {

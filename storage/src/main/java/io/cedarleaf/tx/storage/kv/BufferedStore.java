@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.kv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.file.IoBudget;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
@@ -37,6 +38,7 @@ public final class BufferedStore implements KeyValueStore {
   private final Runnable beforeDrain;
   private final FailureLatch failureLatch = new FailureLatch();
   private final BacklogSuspension drainSuspension;
+  private final SpanCache spans;
 
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
@@ -53,6 +55,7 @@ public final class BufferedStore implements KeyValueStore {
     this.base = base;
     drainSuspension = new BacklogSuspension(base.getIoBudget());
     this.backgroundExecutor = backgroundExecutor;
+    spans = new SpanCache(this, base, active);
   }
 
   /**
@@ -149,6 +152,7 @@ public final class BufferedStore implements KeyValueStore {
   }
 
   private synchronized long addWrites(WriteBatch batch) {
+    spans.excludePuts(batch);
     active.addWrites(batch);
     active.trimCapacity(getWriteBufferBytes());
     activeBytes = active.getSizeBytes();
@@ -209,6 +213,7 @@ public final class BufferedStore implements KeyValueStore {
       drainProgress = getIoBudget().estimateProgress(activeBytes);
       active = drained != null && drained.readerCount == 0 ? drained : new WriteBuffer();
       active.clear();
+      spans.replaceActiveBuffer(active);
       activeBytes = 0;
       drained = null;
     }
@@ -242,6 +247,7 @@ public final class BufferedStore implements KeyValueStore {
     }
     base.writeSorted(Table.METADATA, buffer);
     base.flush();
+    spans.excludeDrainedPuts(buffer);
     synchronized (this) {
       frozen = null;
       drainSuspension.setBehind(false);
@@ -256,6 +262,7 @@ public final class BufferedStore implements KeyValueStore {
     private final byte @Nullable [] endKey;
     private final Map<Table, Cursor> cursors = new EnumMap<>(Table.class);
     private final List<Layer> retainedLayers = new ArrayList<>();
+    private final List<SpanCache.Reader> spanReaders = new ArrayList<>(1);
 
     /** The oldest first. */
     private List<Layer> layers = List.of();
@@ -289,7 +296,9 @@ public final class BufferedStore implements KeyValueStore {
       baseView.close();
       synchronized (BufferedStore.this) {
         retainedLayers.forEach(layer -> layer.buffer().readerCount--);
+        spanReaders.forEach(spans::closeReader);
       }
+      spanReaders.clear();
       retainedLayers.clear();
     }
 
@@ -307,11 +316,15 @@ public final class BufferedStore implements KeyValueStore {
 
     private Cursor openCursor(Table table) {
       Cursor cursor;
+      SpanCache.Reader spanReader = null;
       // The base cursor must not see a drain of writes that are newer than the layers.
       synchronized (BufferedStore.this) {
         cursor = baseView.getCursor(table);
         if (endKey == null) {
           retainLayers();
+          spanReader = spans.openReader(table, Lists.transform(layers, Layer::buffer));
+          spanReaders.add(spanReader);
+          cursor = spanReader.wrapBaseCursor(cursor);
         }
       }
       for (Layer layer : layers) {
@@ -321,7 +334,7 @@ public final class BufferedStore implements KeyValueStore {
                 : layer.buffer().openOrderedCursor(table, layer.limit());
         cursor = new MergedCursor(newer, cursor, endKey);
       }
-      return cursor;
+      return spanReader == null ? cursor : spanReader.wrapMergedCursor(cursor);
     }
   }
 }

@@ -1,9 +1,11 @@
 package io.cedarleaf.tx.storage.kv;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksIterator;
 
 /**
@@ -17,25 +19,35 @@ final class IteratorPool {
   private static final long MAX_AGE_NANOS = 1_000_000_000;
 
   /** An iterator that sees the writes before invalidation number generation. */
-  record Lease(RocksIterator iterator, long generation, long createdNanos) {}
+  record Lease(RocksIterator iterator, IteratorBounds bounds, long generation, long createdNanos) {}
 
-  private final Supplier<RocksIterator> factory;
+  private final Function<ReadOptions, RocksIterator> factory;
   private final Deque<Lease> idleLeases = new ArrayDeque<>();
+
+  /** Those of closed leases, since only a garbage collection frees a direct buffer. */
+  private final Deque<ByteBuffer> freeBuffers = new ArrayDeque<>();
+
   private long generation;
 
-  IteratorPool(Supplier<RocksIterator> factory) {
+  IteratorPool(Function<ReadOptions, RocksIterator> factory) {
     this.factory = factory;
   }
 
   Lease acquireIterator() {
     long startGeneration;
+    ByteBuffer buffer;
     synchronized (this) {
       if (!idleLeases.isEmpty()) {
         return idleLeases.pop();
       }
       startGeneration = generation;
+      buffer = freeBuffers.poll();
     }
-    return new Lease(factory.get(), startGeneration, System.nanoTime());
+    var bounds =
+        new IteratorBounds(
+            buffer == null ? ByteBuffer.allocateDirect(IteratorBounds.BUFFER_BYTES) : buffer);
+    return new Lease(
+        factory.apply(bounds.getOptions()), bounds, startGeneration, System.nanoTime());
   }
 
   void releaseIterator(Lease lease) {
@@ -47,7 +59,7 @@ final class IteratorPool {
         return;
       }
     }
-    lease.iterator().close();
+    closeLease(lease);
   }
 
   /** Call it after each write, and before the database is closed. */
@@ -58,6 +70,14 @@ final class IteratorPool {
       leases = List.copyOf(idleLeases);
       idleLeases.clear();
     }
-    leases.forEach(lease -> lease.iterator().close());
+    leases.forEach(this::closeLease);
+  }
+
+  private void closeLease(Lease lease) {
+    lease.iterator().close();
+    lease.bounds().close();
+    synchronized (this) {
+      freeBuffers.push(lease.bounds().getBuffer());
+    }
   }
 }

@@ -44,6 +44,14 @@ public interface KeyValueStore extends AutoCloseable {
     /** Moves to the first row at or after key and returns its key, or null at the end. */
     byte @Nullable [] seek(byte[] key);
 
+    /**
+     * Like seek, but this move and the following ones may end at endKey. Without that bound, a move
+     * passes every deletion marker up to the next row.
+     */
+    default byte @Nullable [] seek(byte[] key, byte @Nullable [] endKey) {
+      return seek(key);
+    }
+
     /** Moves to the next row and returns its key, or null at the end. */
     byte @Nullable [] next();
 
@@ -52,10 +60,25 @@ public interface KeyValueStore extends AutoCloseable {
      */
     byte @Nullable [] seekBefore(byte[] key);
 
+    /** Like seekBefore, but this move and the following ones may end below startKey. */
+    default byte @Nullable [] seekBefore(byte[] key, byte @Nullable [] startKey) {
+      return seekBefore(key);
+    }
+
     /** Moves to the previous row, or returns null. The last seek must have been a seekBefore. */
     byte @Nullable [] previous();
 
     byte[] getValue();
+
+    /** Returns a number that a move increases by the deletion markers that it passes. */
+    default long getMarkerCount() {
+      return 0;
+    }
+
+    /** Returns what earlier cursors have recorded of the data table's keys, if that is kept. */
+    default @Nullable SpanView<KeySummary> getSummaries() {
+      return null;
+    }
 
     /** Returns the value if that takes no further read, or else null. */
     default byte @Nullable [] findLoadedValue() {
@@ -139,6 +162,11 @@ public interface KeyValueStore extends AutoCloseable {
    */
   default long getCollectorMemoryBytes() {
     return getWriteBufferBytes();
+  }
+
+  /** Returns the number of keys or deletion markers from which a run is recorded as a span. */
+  default int getMinSpanRowCount() {
+    return 128;
   }
 
   /** Returns the memory limit of the record indexes of all groups together. */

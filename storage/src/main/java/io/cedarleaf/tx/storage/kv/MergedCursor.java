@@ -19,7 +19,12 @@ final class MergedCursor implements Cursor {
 
   private boolean isBackward;
 
-  /** older must itself end at endKey, if there is one. */
+  /** That of the last seek. A snapshot has none, since its readers pass each row only once. */
+  private byte @Nullable [] bound;
+
+  private long markerCount;
+
+  /** older must itself end at endKey, or if that is null, at the bound of each seek. */
   MergedCursor(WriteBuffer.Cursor newer, Cursor older, byte @Nullable [] endKey) {
     this.newer = newer;
     this.older = older;
@@ -28,9 +33,15 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte @Nullable [] seek(byte[] key) {
+    return seek(key, null);
+  }
+
+  @Override
+  public byte @Nullable [] seek(byte[] key, byte @Nullable [] seekEndKey) {
     isBackward = false;
+    bound = endKey == null ? seekEndKey : null;
     newerKey = newer.seek(key);
-    olderKey = older.seek(key);
+    olderKey = older.seek(key, bound);
     return selectRow();
   }
 
@@ -41,9 +52,15 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte @Nullable [] seekBefore(byte[] key) {
+    return seekBefore(key, null);
+  }
+
+  @Override
+  public byte @Nullable [] seekBefore(byte[] key, byte @Nullable [] startKey) {
     isBackward = true;
+    bound = endKey == null ? startKey : null;
     newerKey = newer.seekBefore(key);
-    olderKey = older.seekBefore(key);
+    olderKey = older.seekBefore(key, bound);
     return selectRow();
   }
 
@@ -60,6 +77,16 @@ final class MergedCursor implements Cursor {
   @Override
   public int copyValue(byte[] buffer) {
     return newerSelected ? Cursor.super.copyValue(buffer) : older.copyValue(buffer);
+  }
+
+  @Override
+  public long getMarkerCount() {
+    return markerCount + older.getMarkerCount();
+  }
+
+  private boolean isInBounds(byte[] key) {
+    return (endKey == null || Arrays.compareUnsigned(key, endKey) < 0)
+        && (bound == null || (Arrays.compareUnsigned(key, bound) >= 0) == isBackward);
   }
 
   private byte @Nullable [] advance() {
@@ -81,7 +108,7 @@ final class MergedCursor implements Cursor {
 
   private byte @Nullable [] selectRow() {
     newerSelected = false;
-    while (newerKey != null && (endKey == null || Arrays.compareUnsigned(newerKey, endKey) < 0)) {
+    while (newerKey != null && isInBounds(newerKey)) {
       int order =
           olderKey == null
               ? -1
@@ -96,6 +123,7 @@ final class MergedCursor implements Cursor {
       if (newerSelected) {
         return newerKey;
       }
+      markerCount++;
       advanceNewer();
     }
     return olderKey;

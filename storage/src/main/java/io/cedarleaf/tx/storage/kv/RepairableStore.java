@@ -409,9 +409,14 @@ public final class RepairableStore implements KeyValueStore {
 
       @Override
       public byte @Nullable [] seek(byte[] key) {
+        return seek(key, null);
+      }
+
+      @Override
+      public byte @Nullable [] seek(byte[] key, byte @Nullable [] seekEndKey) {
         generation.checkGroups(
             key, endKey == null ? Ints.fromByteArray(key) + 1 : Ints.fromByteArray(endKey));
-        return cursor.seek(key);
+        return cursor.seek(key, seekEndKey);
       }
 
       @Override
@@ -421,8 +426,18 @@ public final class RepairableStore implements KeyValueStore {
 
       @Override
       public byte @Nullable [] seekBefore(byte[] key) {
+        return seekBefore(key, null);
+      }
+
+      @Override
+      public byte @Nullable [] seekBefore(byte[] key, byte @Nullable [] startKey) {
         generation.checkGroups(key, Ints.fromByteArray(key) + 1);
-        return cursor.seekBefore(key);
+        return cursor.seekBefore(key, startKey);
+      }
+
+      @Override
+      public long getMarkerCount() {
+        return cursor.getMarkerCount();
       }
 
       @Override

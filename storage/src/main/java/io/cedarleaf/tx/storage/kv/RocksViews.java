@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.PerfContext;
+import org.rocksdb.PerfLevel;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -22,6 +24,9 @@ import org.rocksdb.Snapshot;
 
 /** The readers of a {@link RocksStore}. Thread-safe. */
 final class RocksViews {
+  /** RocksDB counts for each native thread across its databases, so no reader may be virtual. */
+  private static final ThreadLocal<PerfContext> THREAD_COUNTERS = new ThreadLocal<>();
+
   private final RocksDB database;
   private final List<ColumnFamilyHandle> columnFamilies;
   private final ReadOptions prefixOptions;
@@ -40,7 +45,7 @@ final class RocksViews {
     this.prefixOptions = prefixOptions;
     this.damageListener = damageListener;
     for (ColumnFamilyHandle columnFamily : columnFamilies) {
-      iteratorPools.add(new IteratorPool(() -> database.newIterator(columnFamily, prefixOptions)));
+      iteratorPools.add(new IteratorPool(options -> database.newIterator(columnFamily, options)));
     }
   }
 
@@ -109,7 +114,8 @@ final class RocksViews {
     @Override
     public Cursor getCursor(Table table) {
       IteratorPool pool = iteratorPools.get(table.getId());
-      return new RocksCursor(leases.computeIfAbsent(table, _ -> pool.acquireIterator()).iterator());
+      IteratorPool.Lease lease = leases.computeIfAbsent(table, _ -> pool.acquireIterator());
+      return new RocksCursor(lease.iterator(), lease.bounds());
     }
 
     @Override
@@ -143,7 +149,10 @@ final class RocksViews {
     public Cursor getCursor(Table table) {
       return cursors.computeIfAbsent(
           table,
-          _ -> new RocksCursor(database.newIterator(columnFamilies.get(table.getId()), options)));
+          _ ->
+              new RocksCursor(
+                  database.newIterator(columnFamilies.get(table.getId()), options),
+                  /* bounds= */ null));
     }
 
     @Override
@@ -159,17 +168,39 @@ final class RocksViews {
 
   private final class RocksCursor implements Cursor {
     private final RocksIterator iterator;
+    private final @Nullable IteratorBounds bounds;
     private byte[] seekKey = {};
 
-    RocksCursor(RocksIterator iterator) {
+    RocksCursor(RocksIterator iterator, @Nullable IteratorBounds bounds) {
       this.iterator = iterator;
+      this.bounds = bounds;
     }
 
     @Override
     public byte @Nullable [] seek(byte[] key) {
+      return seek(key, null);
+    }
+
+    @Override
+    public byte @Nullable [] seek(byte[] key, byte @Nullable [] endKey) {
       seekKey = key;
+      if (bounds != null) {
+        // mutation storage-iterator-upper-bound: replace `endKey` with `null`
+        bounds.setBounds(null, endKey);
+      }
       iterator.seek(key);
       return readKey();
+    }
+
+    @Override
+    public long getMarkerCount() {
+      PerfContext counters = THREAD_COUNTERS.get();
+      if (counters == null) {
+        database.setPerfLevel(PerfLevel.ENABLE_COUNT);
+        counters = database.getPerfContext();
+        THREAD_COUNTERS.set(counters);
+      }
+      return counters.getInternalDeleteSkippedCount();
     }
 
     @Override
@@ -180,7 +211,15 @@ final class RocksViews {
 
     @Override
     public byte @Nullable [] seekBefore(byte[] key) {
+      return seekBefore(key, null);
+    }
+
+    @Override
+    public byte @Nullable [] seekBefore(byte[] key, byte @Nullable [] startKey) {
       seekKey = key;
+      if (bounds != null) {
+        bounds.setBounds(startKey, null);
+      }
       iterator.seekForPrev(key);
       byte[] row = readKey();
       return Arrays.equals(row, key) ? previous() : row;

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.kv;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -72,6 +73,18 @@ final class WriteArena {
     int address = Math.multiplyExact(chunkIndex, 1 << POSITION_BITS) + chunk.getSizeBytes();
     chunk.addWrite(source, position);
     return address;
+  }
+
+  /** Passes the chunk and the position of each write after address, or of all if that is -1. */
+  void forEachWriteAfter(int address, ObjIntConsumer<WriteBatch> action) {
+    int position = address < 0 ? 0 : getChunk(address).getNextPosition(getPosition(address));
+    for (int index = address < 0 ? 0 : address >>> POSITION_BITS; index <= chunkIndex; index++) {
+      WriteBatch chunk = chunks.get(index);
+      for (; position < chunk.getSizeBytes(); position = chunk.getNextPosition(position)) {
+        action.accept(chunk, position);
+      }
+      position = 0;
+    }
   }
 
   long getSizeBytes() {

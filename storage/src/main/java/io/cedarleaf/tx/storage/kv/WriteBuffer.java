@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public final class WriteBuffer {
 
   /** Open cursors and views, which prevent reuse. Guarded by the {@link BufferedStore}. */
   int readerCount;
+
+  /** Counts the active buffers before this one. Guarded by the {@link BufferedStore}. */
+  long number;
 
   WriteBuffer() {}
 
@@ -99,6 +103,34 @@ public final class WriteBuffer {
   /** Opens a cursor over the whole table. It sorts the prefixes of each group that it reaches. */
   Cursor openOrderedCursor(Table table, int limit) {
     return new Cursor(table, limit, /* crossesPrefixes= */ true);
+  }
+
+  /** Passes each key in span whose newest write is a put to action. */
+  void findPuts(Table table, Span<?> span, Consumer<byte[]> action) {
+    Cursor cursor = openPrefixCursor(table, getLimit());
+    for (byte[] key = cursor.seek(span.getStart());
+        key != null && span.containsRow(key);
+        key = cursor.next()) {
+      if (!cursor.isDelete()) {
+        action.accept(key);
+      }
+    }
+  }
+
+  /** Passes the key of each put in span that a cursor at limit does not see to action. */
+  synchronized void findPutsSince(int limit, Table table, Span<?> span, Consumer<byte[]> action) {
+    byte[] start = span.getStart();
+    byte[] end = span.getEnd();
+    writes.forEachWriteAfter(
+        limit - 1,
+        (chunk, position) -> {
+          if (chunk.getTable(position) == table
+              && chunk.getOperation(position) != Operation.DELETE
+              && chunk.compareKey(position, start, 0, start.length) >= 0
+              && chunk.compareKey(position, end, 0, end.length) < 0) {
+            action.accept(chunk.copyKey(position));
+          }
+        });
   }
 
   static long mixBits(long bits) {

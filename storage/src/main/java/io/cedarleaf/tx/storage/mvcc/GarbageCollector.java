@@ -18,7 +18,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -202,7 +204,14 @@ final class GarbageCollector {
     /** Those of the list in progress. It is deleted last, so a crash only repeats work. */
     private @Nullable List<ByteString> coveringRows;
 
+    /** Those of coveringRows whose covered rows must be searched. */
+    private List<byte[]> searchedRows = List.of();
+
     private int coveringRowIndex;
+
+    /** The last data row that the previous step has deleted. */
+    private byte @Nullable [] deletedRow;
+
     private byte @Nullable [] resumeKey;
 
     Sweep(long horizon, long tombstoneHorizon) {
@@ -212,6 +221,27 @@ final class GarbageCollector {
 
     /** Returns a bounded number of deletes; none at the end of the pass. */
     WriteBatch findDeletes(View view) throws IOException {
+      if (deletedRow != null) {
+        // mutation collection-records-gap: delete statement
+        passMarkers(view.getCursor(Table.DATA), deletedRow);
+        deletedRow = null;
+      }
+      WriteBatch deletes = findNextDeletes(view);
+      int lastPosition = -1;
+      for (int next = 0; next < deletes.getSizeBytes(); next = deletes.getNextPosition(next)) {
+        lastPosition = deletes.getTable(next) == Table.DATA ? next : lastPosition;
+      }
+      deletedRow = lastPosition < 0 ? null : deletes.copyKey(lastPosition);
+      return deletes;
+    }
+
+    /** Extends the gap around row by one step's markers, so that no read meets those of many. */
+    private static void passMarkers(Cursor cursor, byte[] row) {
+      var _ = cursor.seek(row);
+      var _ = cursor.seekBefore(row);
+    }
+
+    private WriteBatch findNextDeletes(View view) throws IOException {
       WriteBatch deletes = stepWrites;
       deletes.clear();
       if (coveringRows == null) {
@@ -223,10 +253,11 @@ final class GarbageCollector {
         }
         listKey = key;
         coveringRows = deleteListedRows(cursor.getValue(), deletes);
+        searchedRows = selectSearchedRows(coveringRows);
         coveringRowIndex = 0;
       }
-      for (; coveringRowIndex < coveringRows.size(); coveringRowIndex++) {
-        byte[] coveringRow = coveringRows.get(coveringRowIndex).toByteArray();
+      for (; coveringRowIndex < searchedRows.size(); coveringRowIndex++) {
+        byte[] coveringRow = searchedRows.get(coveringRowIndex);
         resumeKey = findCoveredRows(view.getCursor(Table.DATA), coveringRow, deletes);
         if (resumeKey != null) {
           return deletes;
@@ -237,6 +268,32 @@ final class GarbageCollector {
       deletes.addDelete(Table.METADATA, listKey);
       coveringRows = null;
       return deletes;
+    }
+
+    /**
+     * A value or a tombstone covers all older rows of its key, so only the newest needs a search.
+     * It takes the index of the first, which a deletion's start row must follow.
+     */
+    private static List<byte[]> selectSearchedRows(List<ByteString> coveringRows) {
+      List<byte[]> selected = new ArrayList<>();
+      Map<ByteString, Integer> indexesByKey = new HashMap<>();
+      for (ByteString rowKey : coveringRows) {
+        byte[] row = rowKey.toByteArray();
+        var recordKey = RecordKey.extractFromRow(row);
+        byte type = recordKey.getType(row);
+        // mutation collection-newest-covering-row: replace `type == RecordKey.VALUE` with `false`
+        Integer index =
+            (type == RecordKey.VALUE || type == RecordKey.TOMBSTONE)
+                ? indexesByKey.putIfAbsent(
+                    ByteString.copyFrom(recordKey.getStart()), selected.size())
+                : null;
+        if (index == null) {
+          selected.add(row);
+        } else if (Arrays.compareUnsigned(row, selected.get(index)) < 0) {
+          selected.set(index, row);
+        }
+      }
+      return selected;
     }
 
     private WriteBatch findChangeRows(Cursor cursor, WriteBatch deletes) {
@@ -321,7 +378,10 @@ final class GarbageCollector {
      */
     private byte @Nullable [] findTrimmedRows(
         Cursor cursor, RecordKey recordKey, byte[] startRow, WriteBatch deletes) {
-      byte[] nextRow = cursor.seek(Arrays.copyOf(startRow, startRow.length + 1));
+      byte[] nextRow =
+          cursor.seek(
+              Arrays.copyOf(startRow, startRow.length + 1),
+              recordKey.createBound(RecordKey.NEWEST));
       byte[] previousStartRow = recordKey.isStartRow(nextRow) ? nextRow : null;
       byte[] resumeRow =
           findRowsBackward(
@@ -349,7 +409,7 @@ final class GarbageCollector {
         byte[] endKey,
         Predicate<byte[]> filter,
         WriteBatch deletes) {
-      for (byte[] row = cursor.seekBefore(resumeKey != null ? resumeKey : endKey);
+      for (byte[] row = cursor.seekBefore(resumeKey != null ? resumeKey : endKey, firstKey);
           row != null && Arrays.compareUnsigned(row, firstKey) >= 0;
           row = cursor.previous()) {
         if (filter.test(row)) {
@@ -373,7 +433,7 @@ final class GarbageCollector {
             : findTrimmedRows(cursor, recordKey, coveringRow, deletes);
       }
       byte[] firstKey = recordKey.createRow(recordKey.getTimestamp(coveringRow), (byte) (type + 1));
-      byte[] row = cursor.seek(resumeKey != null ? resumeKey : firstKey);
+      byte[] row = cursor.seek(resumeKey != null ? resumeKey : firstKey, recordKey.createEnd());
       for (; row != null && recordKey.containsRow(row); row = cursor.next()) {
         if (deletes.getSizeBytes() >= MAX_STEP_BYTES) {
           return row;

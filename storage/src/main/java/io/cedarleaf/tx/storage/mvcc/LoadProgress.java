@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.storage.mvcc;
 
+import io.cedarleaf.tx.storage.kv.KeySummary;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.SpanView;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,6 +64,12 @@ final class LoadProgress {
     }
 
     @Override
+    public byte @Nullable [] seek(byte[] key, byte @Nullable [] endKey) {
+      recordProgress();
+      return cursor.seek(key, endKey);
+    }
+
+    @Override
     public byte @Nullable [] next() {
       recordProgress();
       return cursor.next();
@@ -71,6 +79,17 @@ final class LoadProgress {
     public byte @Nullable [] seekBefore(byte[] key) {
       recordProgress();
       return cursor.seekBefore(key);
+    }
+
+    @Override
+    public byte @Nullable [] seekBefore(byte[] key, byte @Nullable [] startKey) {
+      recordProgress();
+      return cursor.seekBefore(key, startKey);
+    }
+
+    @Override
+    public @Nullable SpanView<KeySummary> getSummaries() {
+      return cursor.getSummaries();
     }
 
     @Override

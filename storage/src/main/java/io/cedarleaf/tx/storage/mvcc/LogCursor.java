@@ -28,7 +28,8 @@ final class LogCursor {
     this.key = key;
     this.snapshot = snapshot;
     newestBound = key.createBound(snapshot);
-    byte[] startRow = cursor.seek(key.createStartRowBound(snapshot));
+    byte[] startRow =
+        cursor.seek(key.createStartRowBound(snapshot), key.createBound(RecordKey.NEWEST));
     if (startRow != null && key.isStartRow(startRow)) {
       removedBound = key.getRemovedBound(startRow);
       trimmedThrough = key.isDeletionStart(startRow) ? null : key.getPosition(removedBound);
@@ -55,7 +56,7 @@ final class LogCursor {
     if (timestamp <= position.getCommitTimestamp()) {
       return;
     }
-    for (byte[] row = cursor.seek(key.createBound(Math.min(timestamp, snapshot)));
+    for (byte[] row = cursor.seek(key.createBound(Math.min(timestamp, snapshot)), removedBound);
         row != null && !isRemoved(row) && key.getTimestamp(row) > position.getCommitTimestamp();
         row = cursor.next()) {
       if (key.getType(row) != RecordKey.LOG_ENTRY && key.getType(row) != RecordKey.TRIM) {
@@ -71,7 +72,7 @@ final class LogCursor {
 
   /** Moves to the first entry whose row is at least bound, which is not above the snapshot. */
   byte @Nullable [] seekAtOrOlder(byte[] bound) {
-    return selectOlderEntry(cursor.seek(bound));
+    return selectOlderEntry(cursor.seek(bound, removedBound));
   }
 
   byte @Nullable [] moveToOlder() {
@@ -81,7 +82,7 @@ final class LogCursor {
   /** Moves to the oldest entry after position. */
   byte @Nullable [] seekNewer(EntryPosition position) {
     byte[] row = key.createEntryRow(position);
-    return selectNewerEntry(cursor.seekBefore(isRemoved(row) ? removedBound : row));
+    return selectNewerEntry(cursor.seekBefore(isRemoved(row) ? removedBound : row, newestBound));
   }
 
   /** The last seek must have been a seekNewer. */

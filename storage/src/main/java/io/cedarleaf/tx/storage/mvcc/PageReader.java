@@ -64,7 +64,7 @@ final class PageReader {
         row = readLog(record, cursor, recordKey, row, snapshot);
       } else {
         addRecord(reader, recordKey, row);
-        row = reader.skipKey(recordKey, row);
+        row = reader.skipKey(recordKey, row, /* endRow= */ null);
       }
     }
     return finishPage(row == null ? null : createResumeKey(row, snapshot));

@@ -44,7 +44,12 @@ final class RangeScanner {
   private final @Nullable RecordKey stopKey;
   private final long snapshot;
   private final ReadResult.Builder result;
+  private final KeyRange range;
+  private final KeySkipper skipper;
   private int skippedCount;
+
+  /** Where the scan continues after the last visited key, or null if that is the next key. */
+  private byte @Nullable [] skipBound;
 
   /** In a reverse scan, the value of the row that the cursor has left, if it was loaded. */
   private byte @Nullable [] passedValue;
@@ -62,10 +67,15 @@ final class RangeScanner {
             .setSnapshot(snapshot)
             .setKeysOnly(request.getKeysOnly())
             .setListsAllKeys(page.listsAllKeys());
+    range = KeyRange.of(ItemRange.of(request));
+    skipper =
+        listsChanges()
+            ? reader.createChangeSkipper(
+                range, request.getReverse(), Math.min(request.getChangedSince(), snapshot))
+            : new KeySkipper(cursor, request.getReverse(), snapshot, /* skipsRecords= */ false);
   }
 
   Response scanPage() {
-    KeyRange range = KeyRange.of(ItemRange.of(request));
     byte[] startRow = RecordKey.prependGroup(group, range.start()).getStart();
     byte[] endRow = RecordKey.prependGroup(group, range.end()).getStart();
     if (!request.getCursor().isEmpty()) {
@@ -85,6 +95,7 @@ final class RangeScanner {
     } else {
       scanForward(startRow, stopKey == null ? endRow : stopKey.getStart());
     }
+    skipper.finishQuery();
     // mutation scan-stop-key-cursor: replace condition with `false`
     if (stopKey != null && result.getCursor().isEmpty()) {
       endPageBefore(stopKey);
@@ -96,28 +107,42 @@ final class RangeScanner {
   }
 
   private void scanForward(byte[] startRow, byte[] endRow) {
-    byte[] row = cursor.seek(startRow);
+    byte[] row = cursor.seek(startRow, endRow);
+    // The key whose newest version has been passed.
+    RecordKey passedKey = null;
     while (row != null && Arrays.compareUnsigned(row, endRow) < 0) {
       var recordKey = RecordKey.extractFromRow(row);
+      if (recordKey.isStartRow(row)) {
+        row = cursor.seek(recordKey.createBound(RecordKey.NEWEST), endRow);
+        continue;
+      }
+      boolean isNewest = passedKey == null || !passedKey.containsRow(row);
       boolean isAboveSnapshot = recordKey.getTimestamp(row) > snapshot;
-      if (!visitKey(recordKey, isAboveSnapshot ? null : row, /* isAtRow= */ true)) {
+      if (!visitKey(
+          recordKey, isAboveSnapshot ? null : row, isNewest ? row : null, /* isAtRow= */ true)) {
         return;
       }
-      row =
-          isAboveSnapshot
-              ? cursor.seek(recordKey.createBound(snapshot))
-              : reader.skipKey(recordKey, row);
+      passedKey = isAboveSnapshot ? recordKey : null;
+      if (skipBound != null) {
+        row = cursor.seek(skipBound, endRow);
+      } else if (isAboveSnapshot) {
+        row = cursor.seek(recordKey.createBound(snapshot), endRow);
+      } else {
+        row = reader.skipKey(recordKey, row, endRow);
+      }
     }
   }
 
   private void scanBackward(byte[] startRow, byte[] endRow) {
-    byte[] row = cursor.seekBefore(endRow);
+    byte[] row = cursor.seekBefore(endRow, startRow);
     while (row != null && Arrays.compareUnsigned(row, startRow) >= 0) {
       var recordKey = RecordKey.extractFromRow(row);
       byte[] visibleRow = null;
+      byte[] newestRow = null;
       for (int stepCount = 0;
           stepCount < MAX_BACKWARD_STEP_COUNT && row != null && recordKey.containsRow(row);
           stepCount++) {
+        newestRow = recordKey.isStartRow(row) ? newestRow : row;
         if (recordKey.getTimestamp(row) <= snapshot) {
           visibleRow = row;
           passedValue = request.getKeysOnly() ? null : cursor.findLoadedValue();
@@ -126,14 +151,18 @@ final class RangeScanner {
       }
       boolean needsSeek =
           (row != null && recordKey.containsRow(row)) || needsCursor(recordKey, visibleRow);
-      if (!visitKey(
-          recordKey,
-          needsSeek ? reader.seekVersion(recordKey, snapshot) : visibleRow,
-          /* isAtRow= */ needsSeek)) {
+      if (needsSeek) {
+        newestRow = reader.seekVersion(recordKey, RecordKey.NEWEST);
+        visibleRow =
+            (newestRow == null || recordKey.getTimestamp(newestRow) <= snapshot)
+                ? newestRow
+                : reader.seekVersion(recordKey, snapshot);
+      }
+      if (!visitKey(recordKey, visibleRow, newestRow, /* isAtRow= */ needsSeek)) {
         return;
       }
-      if (needsSeek) {
-        row = cursor.seekBefore(recordKey.getStart());
+      if (skipBound != null || needsSeek) {
+        row = cursor.seekBefore(skipBound != null ? skipBound : recordKey.getStart(), startRow);
       }
     }
   }
@@ -151,17 +180,29 @@ final class RangeScanner {
    * Adds or skips a key, or ends the page before it and returns false.
    *
    * @param storedRow the newest row at the snapshot, or null to skip the key
+   * @param newestRow the newest version of the key, or null if that is not known
    * @param isAtRow whether the cursor is at storedRow. If not, it does not move.
    */
-  private boolean visitKey(RecordKey recordKey, byte @Nullable [] storedRow, boolean isAtRow) {
+  private boolean visitKey(
+      RecordKey recordKey,
+      byte @Nullable [] storedRow,
+      byte @Nullable [] newestRow,
+      boolean isAtRow) {
     // mutation range-mask-scan: replace `reader.maskRow(recordKey, storedRow, snapshot)` with
     // `storedRow`
     byte[] row = storedRow == null ? null : reader.maskRow(recordKey, storedRow, snapshot);
+    byte[] listedRow = (row != null && isListed(recordKey, row)) ? row : null;
     // mutation storage-scan-page-work: replace `++skippedCount` with `skippedCount`
     boolean fits =
-        (row == null || !isListed(recordKey, row))
+        listedRow == null
             ? ++skippedCount <= RecordReader.MAX_SKIPPED_KEY_COUNT
-            : tryAddRecord(recordKey, row, isAtRow);
+            : tryAddRecord(recordKey, listedRow, isAtRow);
+    skipBound = null;
+    if (fits && listedRow == null && newestRow != null) {
+      skipBound = skipper.skipKey(recordKey, newestRow);
+    } else {
+      skipper.stopAtKey(recordKey);
+    }
     if (!fits) {
       endPageBefore(recordKey);
     }
@@ -176,9 +217,13 @@ final class RangeScanner {
   }
 
   private boolean isListed(RecordKey recordKey, byte[] row) {
-    return (request.getChangedSince() == 0 || result.getListsAllKeys())
-        ? recordKey.getType(row) != RecordKey.TOMBSTONE
-        : isChanged(recordKey, row);
+    return listsChanges()
+        ? isChanged(recordKey, row)
+        : recordKey.getType(row) != RecordKey.TOMBSTONE;
+  }
+
+  private boolean listsChanges() {
+    return request.getChangedSince() != 0 && !result.getListsAllKeys();
   }
 
   private boolean isChanged(RecordKey recordKey, byte[] row) {

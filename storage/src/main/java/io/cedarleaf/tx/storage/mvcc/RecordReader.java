@@ -84,7 +84,7 @@ final class RecordReader {
   }
 
   Head readHead(RecordKey recordKey) {
-    byte[] row = filterRow(recordKey, getCursor().seek(recordKey.createBound(RecordKey.NEWEST)));
+    byte[] row = seekVersion(recordKey, RecordKey.NEWEST);
     if (row == null) {
       return Head.NEVER_WRITTEN;
     }
@@ -94,32 +94,57 @@ final class RecordReader {
 
   /** Checks a bounded part of range, from the nextRow of the previous part if there is one. */
   RangeProgress findWriteSince(KeyRange range, long snapshot, @Nullable ByteString firstRow) {
-    byte[] endRow = RecordKey.prependGroup(group, range.end()).getStart();
-    byte[] row =
-        getCursor()
-            .seek(
-                firstRow == null
-                    ? RecordKey.prependGroup(group, range.start()).getStart()
-                    : firstRow.toByteArray());
+    return findWrite(
+        firstRow == null
+            ? RecordKey.prependGroup(group, range.start()).getStart()
+            : firstRow.toByteArray(),
+        RecordKey.prependGroup(group, range.end()).getStart(),
+        snapshot,
+        createChangeSkipper(range, /* isReverse= */ false, snapshot));
+  }
+
+  /** Summarizes the runs of tombstones among a bounded number of keys from firstRow on. */
+  RangeProgress summarizeDeletions(byte[] firstRow, byte[] endRow) {
+    var skipper =
+        new KeySkipper(
+            getCursor(), /* isReverse= */ false, RecordKey.NEWEST, /* skipsRecords= */ false);
+    return findWrite(firstRow, endRow, RecordKey.NEWEST, skipper);
+  }
+
+  /** Returns the skipper of a query for the keys in range that were written above timestamp. */
+  KeySkipper createChangeSkipper(KeyRange range, boolean isReverse, long timestamp) {
+    // mutation summary-pending-range: replace `!pendingRanges.hasDeletionSince(range, timestamp)`
+    // with `true`
+    return new KeySkipper(
+        getCursor(), isReverse, timestamp, !pendingRanges.hasDeletionSince(range, timestamp));
+  }
+
+  private RangeProgress findWrite(
+      byte[] firstRow, byte[] endRow, long snapshot, KeySkipper skipper) {
+    byte[] row = getCursor().seek(firstRow, endRow);
     for (int skippedCount = 0;
         row != null && Arrays.compareUnsigned(row, endRow) < 0;
         skippedCount++) {
       var recordKey = RecordKey.extractFromRow(row);
       if (skippedCount == MAX_SKIPPED_KEY_COUNT) {
+        skipper.stopAtKey(recordKey);
         return new RangeProgress(Optional.empty(), ByteString.copyFrom(recordKey.getStart()));
       }
       if (recordKey.isStartRow(row)) {
-        row = getCursor().seek(recordKey.createBound(RecordKey.NEWEST));
+        row = getCursor().seek(recordKey.createBound(RecordKey.NEWEST), endRow);
         continue;
       }
       // mutation range-mask-check: replace `maskRow(recordKey, row, RecordKey.NEWEST)` with `row`
       byte[] newestRow = maskRow(recordKey, row, RecordKey.NEWEST);
       if (recordKey.getTimestamp(newestRow) > snapshot) {
+        skipper.stopAtKey(recordKey);
         KeyRecord write = describeRow(recordKey.decodeKey(), recordKey, newestRow).build();
         return new RangeProgress(Optional.of(write), null);
       }
-      row = skipKey(recordKey, row);
+      byte[] bound = skipper.skipKey(recordKey, row);
+      row = bound == null ? skipKey(recordKey, row, endRow) : getCursor().seek(bound, endRow);
     }
+    skipper.finishQuery();
     return new RangeProgress(Optional.empty(), null);
   }
 
@@ -127,13 +152,14 @@ final class RecordReader {
   MaskedKeys findMaskedKeys(DeletedRange range, int maxKeyCount) {
     var headsByKey = new LinkedHashMap<EncodedKey, Head>();
     byte[] endRow = RecordKey.prependGroup(group, range.keys().end()).getStart();
-    byte[] row = getCursor().seek(RecordKey.prependGroup(group, range.keys().start()).getStart());
+    byte[] row =
+        getCursor().seek(RecordKey.prependGroup(group, range.keys().start()).getStart(), endRow);
     int keyCount = 0;
     int sizeBytes = 0;
     while (row != null && Arrays.compareUnsigned(row, endRow) < 0) {
       var recordKey = RecordKey.extractFromRow(row);
       if (recordKey.isStartRow(row)) {
-        row = getCursor().seek(recordKey.createBound(RecordKey.NEWEST));
+        row = getCursor().seek(recordKey.createBound(RecordKey.NEWEST), endRow);
         continue;
       }
       if (keyCount++ == maxKeyCount || sizeBytes >= MAX_MASKED_KEY_BYTES) {
@@ -144,7 +170,7 @@ final class RecordReader {
         headsByKey.put(recordKey.toEncodedKey(), createHead(recordKey, row));
         sizeBytes += row.length;
       }
-      row = skipKey(recordKey, row);
+      row = skipKey(recordKey, row, endRow);
     }
     return new MaskedKeys(headsByKey, null);
   }
@@ -235,8 +261,11 @@ final class RecordReader {
     return Limits.MAX_RESULT_BYTES - remainingBytes;
   }
 
-  /** Moves to the next key's first row. The cursor is at row if that is a value or a tombstone. */
-  byte @Nullable [] skipKey(RecordKey recordKey, byte[] row) {
+  /**
+   * Moves to the next key's first row. If row is a value or a tombstone, the cursor is at it, after
+   * a seek with the bound endRow.
+   */
+  byte @Nullable [] skipKey(RecordKey recordKey, byte[] row, byte @Nullable [] endRow) {
     // Most values have no older version, most tombstones one, and a step costs a fraction of a
     // seek.
     byte type = recordKey.getType(row);
@@ -247,12 +276,16 @@ final class RecordReader {
         return nextRow;
       }
     }
-    return getCursor().seek(recordKey.createEnd());
+    return getCursor().seek(recordKey.createEnd(), endRow);
   }
 
-  /** Moves to the newest row at or below snapshot, which may be a tombstone, or returns null. */
+  /**
+   * Moves to the newest row at or below snapshot, which may be a tombstone, or returns null. The
+   * cursor may then end with the key.
+   */
   byte @Nullable [] seekVersion(RecordKey recordKey, long snapshot) {
-    return filterRow(recordKey, getCursor().seek(recordKey.createBound(snapshot)));
+    return filterRow(
+        recordKey, getCursor().seek(recordKey.createBound(snapshot), recordKey.createEnd()));
   }
 
   /** Like seekVersion, but returns null for a tombstone or a masked row. */

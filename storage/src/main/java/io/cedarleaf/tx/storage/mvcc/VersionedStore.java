@@ -98,6 +98,9 @@ final class VersionedStore implements ReplicaStore {
   /** Stopped and replaced when the rows are deleted. */
   private GarbageCollector collector;
 
+  /** Replaced together with collector. */
+  private DeletionSummarizer summarizer;
+
   /** Stored with each checkpoint. Replay adds the IDs of later final records again. */
   private FinalRecordFilter filter = new FinalRecordFilter();
 
@@ -137,6 +140,7 @@ final class VersionedStore implements ReplicaStore {
     this.expiries = new ExpiryIndex(keys, store);
     this.rowKey = new RowKeyEncoder(group);
     this.collector = new GarbageCollector(keys, store, environment);
+    this.summarizer = new DeletionSummarizer(group, store);
   }
 
   @Override
@@ -212,6 +216,8 @@ final class VersionedStore implements ReplicaStore {
     collector.addCoveringRow(rowKey.encodeRow(key, timestamp, RecordKey.TOMBSTONE), timestamp);
     putDataRow(key, rowValue, 0, 0);
     index.putTombstone(key, timestamp);
+    // mutation summary-of-deletions: delete statement
+    summarizer.recordDeletion(key);
     lostValues.reportOverwrite(key);
   }
 
@@ -593,6 +599,7 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void collectGarbage(long horizon, long tombstoneHorizon) {
     collector.collectGarbage(horizon, tombstoneHorizon);
+    summarizer.startPass();
   }
 
   @Override
@@ -659,6 +666,8 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void deleteAllRows() {
     stopMovedRowDeleter();
+    summarizer.stop();
+    summarizer = new DeletionSummarizer(group, store);
     collector.stop();
     collector = new GarbageCollector(keys, store, environment);
     filter = new FinalRecordFilter();

@@ -50,6 +50,12 @@ public final class PendingRanges {
     return ranges.isEmpty();
   }
 
+  /** Returns whether a range that overlaps keys was deleted above timestamp. */
+  public boolean hasDeletionSince(KeyRange keys, long timestamp) {
+    return ranges.stream()
+        .anyMatch(range -> range.timestamp > timestamp && range.keys.overlapsRange(keys));
+  }
+
   /** Returns the timestamp of the oldest range that masks this version of key at snapshot, or 0. */
   public long findMaskTimestamp(EncodedKey key, long version, long snapshot) {
     if (ranges.isEmpty()) {

@@ -6,18 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.key.EncodedKey;
+import io.cedarleaf.tx.storage.key.RecordKey;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.runtime.TestEnvironment;
-import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,12 +48,14 @@ class DeletionMarkerScanTest {
 
   @TempDir private Path directory;
   @TempDir private Path counterDirectory;
+  private RocksStore rows;
   private LoopStore loopStore;
   private ReplicaStore store;
 
   @BeforeEach
   void openStore() throws IOException {
-    loopStore = new LoopStore(omitFlushes(RocksStore.open(directory, resources)), environment);
+    rows = RocksStore.open(directory, resources);
+    loopStore = new LoopStore(omitFlushes(rows), environment);
     store = loopStore.openReplica(1);
   }
 
@@ -59,6 +66,10 @@ class DeletionMarkerScanTest {
   }
 
   @Test
+  @DetectsMutation(name = "gap-skipping", rule = "A cursor seeks past a known run of markers.")
+  @DetectsMutation(
+      name = "collection-records-gap",
+      rule = "A collection records its markers as a gap, before any read meets them.")
   void scanPassesFewMarkersOfCollectedKeys() throws RocksDBException {
     for (int index = 0; index < ROW_COUNT; index++) {
       store.putTombstone(encodeKey(Steps.key(PARTITION, "key" + index)), 1);
@@ -67,10 +78,7 @@ class DeletionMarkerScanTest {
 
     long markerCount = countPassedMarkers();
 
-    KnownBug.expectFailure(
-        "H304",
-        "passed markers",
-        () -> assertThat(markerCount).as("passed markers").isLessThan(MAX_MARKER_COUNT));
+    assertThat(markerCount).as("passed markers").isLessThan(MAX_MARKER_COUNT);
   }
 
   @Test
@@ -85,10 +93,42 @@ class DeletionMarkerScanTest {
 
     long markerCount = countPassedMarkers();
 
-    KnownBug.expectFailure(
-        "H322",
-        "passed markers",
-        () -> assertThat(markerCount).as("passed markers").isLessThan(MAX_MARKER_COUNT));
+    assertThat(markerCount).as("passed markers").isLessThan(MAX_MARKER_COUNT);
+  }
+
+  @Test
+  void scanAfterRestartPassesMarkersOnce() throws RocksDBException {
+    writeMarkers();
+    // The base cursor passes the markers although this row, which is only buffered, precedes them.
+    store.putDelta(encodeKey(Steps.key(PARTITION, "a")), 1, 0, 1, 1);
+    assertThat(countPassedMarkers()).isGreaterThanOrEqualTo(ROW_COUNT);
+
+    store.putDelta(encodeKey(Steps.key(PARTITION, "z")), 1, 0, 1, 1);
+    assertThat(countPassedMarkers()).isZero();
+    drainWriteBuffer();
+    assertThat(countPassedMarkers()).isZero();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "storage-iterator-upper-bound",
+      rule = "A read of one key passes no marker of another.")
+  void readOfAbsentKeyPassesNoMarkers() throws RocksDBException {
+    writeMarkers();
+    var read = ReadRequest.newBuilder().addKeys(Steps.key(PARTITION, "a")).setSnapshot(HORIZON);
+
+    assertThat(countPassedMarkers(done -> store.readRecords(read.build(), 0, 60_000, done)))
+        .isZero();
+  }
+
+  /** Leaves markers of which the store knows nothing, as after a restart. */
+  private void writeMarkers() {
+    var deletes = new WriteBatch();
+    for (int index = 0; index < ROW_COUNT; index++) {
+      var key = RecordKey.encodeKey(1, Steps.key(PARTITION, "key" + index));
+      deletes.addDelete(Table.DATA, key.createRow(1, RecordKey.VALUE));
+    }
+    rows.write(deletes);
   }
 
   private void collectGarbage() {
@@ -111,19 +151,18 @@ class DeletionMarkerScanTest {
             method.getName().equals("flush") ? null : method.invoke(base, arguments));
   }
 
-  /** RocksDB counts for each thread across its databases, and the store's loads run on this one. */
   private long countPassedMarkers() throws RocksDBException {
+    return countPassedMarkers(done -> store.scanRecords(scan.build(), 60_000, done));
+  }
+
+  /** RocksDB counts for each thread across its databases, and the store's loads run on this one. */
+  private long countPassedMarkers(Consumer<Consumer<Response>> load) throws RocksDBException {
     try (RocksDB database = RocksDB.open(counterDirectory.toString())) {
       database.setPerfLevel(PerfLevel.ENABLE_COUNT);
-      try {
-        database.getPerfContext().reset();
-        Response response =
-            environment.awaitResult(done -> store.scanRecords(scan.build(), 60_000, done));
-        assertThat(response.hasReadResult()).as("%s", response).isTrue();
-        return database.getPerfContext().getInternalDeleteSkippedCount();
-      } finally {
-        database.setPerfLevel(PerfLevel.DISABLE);
-      }
+      database.getPerfContext().reset();
+      Response response = environment.awaitResult(load);
+      assertThat(response.hasReadResult()).as("%s", response).isTrue();
+      return database.getPerfContext().getInternalDeleteSkippedCount();
     }
   }
 }

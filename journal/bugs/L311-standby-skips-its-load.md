@@ -10,6 +10,6 @@
 
 A replicated count of pages was rejected: it changes the state, and a second follower's pages would hide the missing ones.
 
-**Cost.** A rerun after an interruption between the first and the last shard's end reads the backup again. The check of the loss term needs cluster version 2.
+**Cost.** A rerun after an interruption between the first and the last shard's end reads the backup again. The check of the loss term needs cluster version 2, so no load begins at version 1: `restore` refuses, and `follow` waits for the finalization. Comparing the map's loss version before and after the load would work at version 1, but not if the command is killed in between. A cluster of 0.8.0 is restored with the command of 0.8.0.
 
-**Test.** `ArchiveTest#shardWithoutAPositionIsLoadedAgain`, `#restoreDoesNotFinishAShardThatHasLostPages`, and `StandbyTest#loadDoesNotEndAfterADataLoss`.
+**Test.** `ArchiveTest#shardWithoutAPositionIsLoadedAgain`, `#restoreDoesNotFinishAShardThatHasLostPages`, `#standbyAtVersion1WaitsForItsFinalization`, and `StandbyTest#loadDoesNotEndAfterADataLoss`.

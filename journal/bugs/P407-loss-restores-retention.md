@@ -15,6 +15,6 @@ Copying the period from other shards was rejected: in the tester's case, every s
 
 **Cost.** After an accepted loss, outcomes accumulate on those shards until the operator sets the period again.
 
-**What cannot be fixed.** A survivor that missed `standby fence` on all shards has the same disk as in a history without that command. Fencing after every loss would stop each recovered cluster, with or without a standby. So the operator must repeat the fence in that case.
+**What cannot be fixed.** A survivor that missed `standby fence` on all shards has the same disk as in a history without that command. Fencing after every loss would stop each recovered cluster, with or without a standby. So the operator must repeat the fence in that case. Once a standby has been promoted, the archive tells the two histories apart, and the continuous backup fences the cluster again ([W470](W470-two-primaries.md)).
 
 **Tests.** `DataLossTest#restoresNoWithdrawnRetentionPeriod` and `#adoptsTheFenceOfTheCluster` in the module `transaction`, with the mutants `loss-retention` and `loss-fence`.

@@ -1,17 +1,33 @@
-# W470: two clusters can confirm commits after a promotion (open)
+# W470: two clusters can confirm commits after a promotion
 
-**Found by** a model, by reading the manual. No fix was built.
+**Found by** a model, by reading the manual. **Fixed** wherever the old primary can learn of the promotion.
 
-| History | Can it be fixed? |
+**Symptom.** `standby unfence` succeeded after a promotion, and an old primary that returned served without any limit. Both clusters then confirmed commits.
+
+**Cause.** Nothing flowed from the standby to the primary. The archive is the only thing that both can reach.
+
+**Fix.**
+
+- `promote` writes a mark into the archive before it chooses its timestamp.
+- `unfence` refuses if the archive has that mark, and also if it cannot read the archive. The fence stores the archive's location in the shards, so the documented command without an argument still works.
+- The continuous backup lists the marks every 2 s, and fences each shard by itself. That also restores a fence that an accepted loss has ended ([P407](P407-loss-restores-retention.md)).
+
+`unfence` and `promote` need no mutual exclusion, which an earlier design assumed. If `unfence` misses a mark, the history is that of an `unfence` followed by an unplanned promotion, and the backup fences the primary again.
+
+| Choice | Why |
 |---|---|
-| The old primary returns after an unplanned promotion, and clients reach it | Not without a lease. A primary that is cut off from the archive and the standby gets the same messages whether or not the standby was promoted. To be safe in one history, it would have to stop in the other, so each outage of the archive would stop the primary |
-| An operator runs `standby unfence` after the promotion | Yes, in part. The command names only the primary, which knows nothing of its standbys |
+| A promotion fences the primary by default, and a rehearsal needs `--rehearsal` | The two differ only in the operator's intent. A wrong fence is an outage that `unfence --force` ends, and a missing one loses commits |
+| Not: fence only if the archive had stalled before the promotion | It guesses that intent from timing, and misses a primary that only its clients cannot reach |
+| A promotion that cannot write its mark goes on, and says so | The manual permits read-only credentials, and a full or failing archive must not block the recovery from a disaster |
+| The marks are in no subdirectory | One that `promote` created as another user would fail every listing of the backup |
 
-Two designs were considered.
+**What cannot be fixed.** Take a primary that receives nothing from the archive: its backup is down or cut off, or the standby cannot write to what the backup reads.
 
-- `promote` writes a mark into the archive, and the continuous backup fences the primary when it sees that. This shortens the first history, but does not end it. It also stops a healthy primary whenever a second standby is promoted as a rehearsal.
-- `promote` writes that mark, and `unfence` takes the archive and refuses if a promotion has passed the fence. This ends the second history where both clusters use one writable archive. It does not for a standby with read-only credentials or a replicated copy, which the manual permits, and the two commands would need a conditional write to exclude each other. This is the fix left to try.
+1. The standby has been promoted. The primary must refuse commits.
+2. Nothing has been promoted. The primary must commit, or each outage of the backup or the archive would be an outage of the primary.
 
-A late copy of a failed `unfence` is a third history, which is fixed: [L308](L308-late-unfence.md).
+The primary's nodes, its backup and `unfence` get the same messages in both. A primary that has just restarted is in the same position until its backup has connected. A lease from the archive would decide for the first history, at the price that the second states, and would rest on clocks.
 
-**Test.** `StandbyClusterTest#unfenceRefusesAfterAPromotion` is an expected failure.
+**Cost.** The backup makes two more requests to the target every 2 s. A script that rehearses a promotion must add `--rehearsal`. `unfence` needs the archive, or `--force`; at cluster version 1 it needs its location too.
+
+**Tests.** `StandbyClusterTest#unfenceRefusesAfterAPromotion`, `#backupFencesAPrimaryThatReturnsAfterAPromotion` and `ArchiveTest#backupDoesNotFenceForADismissedTakeover`. A late copy of a failed `unfence` is [L308](L308-late-unfence.md).

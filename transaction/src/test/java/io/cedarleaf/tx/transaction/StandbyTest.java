@@ -23,6 +23,7 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -32,6 +33,7 @@ import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StandbyStart;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.storage.shard.ShardStore.Expiry;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -253,6 +255,29 @@ class StandbyTest extends Scenario {
     runRestore(RestoreRequest.newBuilder().setApply(createWindowBatch(transaction)));
     promoteAt(10);
     assertThat(read(HOME_KEY).getCounter()).isOne();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "restore-abort-delay-gate",
+      rule = "A standby at cluster version 1 stores no abort_delay, which release 0.8.0 drops.")
+  void version1StoresTheDelayOfAnAbortInItsTimestamp() {
+    cluster.publishMap(cluster.getMap().toBuilder().clearVersions());
+    var abort =
+        StoredOutcome.newBuilder()
+            .setId(id)
+            .setAbort(Outcome.newBuilder().setStatus(TransactionStatus.ABORTED))
+            .setAbortTimestamp(start + 5)
+            .setAbortDelay(7);
+    applyBatch(10, createAdd(5).clearChanges().setId(id).setOutcome(abort));
+
+    List<StoredOutcome> outcomes = new ArrayList<>();
+    home.getLeader()
+        .store
+        .readOutcomePage(ByteString.EMPTY, 1_000, page -> outcomes.addAll(page.getOutcomesList()));
+    cluster.advanceMillis(10);
+    assertThat(outcomes)
+        .containsExactly(abort.setAbortTimestamp(start + 12).clearAbortDelay().build());
   }
 
   @Test

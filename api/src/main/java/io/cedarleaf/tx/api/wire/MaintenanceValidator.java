@@ -37,12 +37,15 @@ public final class MaintenanceValidator {
   /** Leaves a quarter of the range of timestamps to the restored cluster. */
   private static final long MAX_RESTORED_TIMESTAMP = Long.MAX_VALUE / 4 * 3;
 
+  private static final int MAX_LOCATION_LENGTH = 4_096;
+
   private MaintenanceValidator() {}
 
   static void validateRequest(MaintenanceRequest request) {
     checkKnownFields("maintenance", request);
     checkLimit("shard", toUnsignedLong(request.getShard()), Sharding.SLOT_COUNT - 1);
     checkNotNegative("observed_timestamp", request.getObservedTimestamp());
+    checkLimit("fence_archive length", request.getFenceArchive().length(), MAX_LOCATION_LENGTH);
     switch (request.getBodyCase()) {
       case DESCRIBE -> {}
       case PIN -> validatePin(request.getPin());

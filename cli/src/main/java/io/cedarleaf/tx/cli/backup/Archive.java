@@ -280,7 +280,7 @@ record Archive(Target target, String clusterId, String feedName) {
   }
 
   /** Throws instead of returning the empty listing of an absent volume. */
-  private List<String> listFilesAfter(String startAfter) throws IOException {
+  List<String> listFilesAfter(String startAfter) throws IOException {
     List<String> names = target.listFilesAfter(startAfter);
     var _ = readNewestFile();
     return names;

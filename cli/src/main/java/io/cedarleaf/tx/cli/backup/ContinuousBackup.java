@@ -23,9 +23,9 @@ import java.util.stream.IntStream;
 
 /**
  * Copies a change feed to an {@link Archive} until it is interrupted, beside a {@link
- * FullBackupScheduler} and an {@link ArchivePruner}. It publishes a change file only next to its
- * predecessor, acknowledges only published files, and after any failure starts again from a
- * listing.
+ * FullBackupScheduler}, an {@link ArchivePruner} and a {@link PromotionMonitor}. It publishes a
+ * change file only next to its predecessor, acknowledges only published files, and after any
+ * failure starts again from a listing.
  */
 final class ContinuousBackup {
   static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -107,13 +107,15 @@ final class ContinuousBackup {
 
   /** Outlasts outages of the cluster and the target. Throws if the cluster refuses for good. */
   void runUntilInterrupted() throws IOException, InterruptedException {
+    var monitor = new PromotionMonitor(connection, archive, schedule.fileInterval(), errors);
     ClusterConnection.runTasks(
-        3,
-        3,
+        4,
+        4,
         index -> {
           switch (index) {
             case 0 -> copyChanges();
             case 1 -> fullBackups.runUntilInterrupted();
+            case 2 -> monitor.runUntilInterrupted();
             default -> new ArchivePruner(view, dates, schedule, errors).runUntilInterrupted();
           }
           return index;

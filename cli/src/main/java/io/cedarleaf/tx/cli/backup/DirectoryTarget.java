@@ -185,6 +185,11 @@ record DirectoryTarget(Path directory) implements Target {
   }
 
   @Override
+  public String formatLocation() {
+    return directory.toAbsolutePath().toString();
+  }
+
+  @Override
   public String toString() {
     return directory.toString();
   }

@@ -39,6 +39,11 @@ final class Restorer {
    */
   List<MaintenanceState> loadPoint(RestorePoint point, Path temporaryDirectory)
       throws IOException, InterruptedException {
+    // mutation restore-needs-loss-term: replace condition with `false`
+    if (!connection.describeShards().stream().allMatch(MaintenanceState::hasLossTerm)) {
+      throw new ClusterConnection.OutageException(
+          "the cluster is at cluster version 1, which cannot notice a data loss during a load; upgrade its nodes, and run 'cedartx cluster upgrade finalize'");
+    }
     point.prepareContent(temporaryDirectory, null, errors);
     MaintenanceRequest.Builder begin =
         createRequest(RestoreRequest.newBuilder().setBeginSnapshot(point.computeSnapshot()));

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
@@ -14,10 +16,13 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.NoSuchFileException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -81,7 +86,7 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
                     SystemPropertyCredentialsProvider.create(),
                     EnvironmentVariableCredentialsProvider.create(),
                     ProfileCredentialsProvider.create()))
-            // The files have checksums of their own, and many stores lack the SDK's.
+            // Many stores lack the SDK's checksums, so each upload has a Content-MD5 instead.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .build();
@@ -135,7 +140,12 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
           name,
           () ->
               client.putObject(
-                  request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                  request ->
+                      request
+                          .bucket(bucket)
+                          .key(prefix + name)
+                          .ifNoneMatch("*")
+                          .contentMD5(computeMd5(content.getBytes(UTF_8))),
                   RequestBody.fromString(content)));
     } catch (IOException exception) {
       if (hasFile(name)) {
@@ -188,6 +198,15 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
     }
   }
 
+  /** A bucket with Object Lock refuses an upload without a checksum. */
+  private static String computeMd5(byte[] content) {
+    try {
+      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(content));
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
   private static boolean isOutage(RuntimeException exception) {
     if (exception instanceof S3Exception refusal) {
       return refusal.statusCode() >= HttpURLConnection.HTTP_INTERNAL_ERROR
@@ -231,7 +250,9 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
     void publishFile() throws IOException {
       if (uploadId == null) {
         sendBuffer(
-            body -> client.putObject(request -> request.bucket(bucket).key(prefix + name), body));
+            (body, md5) ->
+                client.putObject(
+                    request -> request.bucket(bucket).key(prefix + name).contentMD5(md5), body));
         return;
       }
       uploadPart();
@@ -273,26 +294,30 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
       int number = parts.size() + 1;
       String tag =
           sendBuffer(
-                  body ->
+                  (body, md5) ->
                       client.uploadPart(
                           request ->
                               request
                                   .bucket(bucket)
                                   .key(prefix + name)
                                   .uploadId(uploadId)
-                                  .partNumber(number),
+                                  .partNumber(number)
+                                  .contentMD5(md5),
                           body))
               .eTag();
       parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
     }
 
-    private <T> T sendBuffer(Function<RequestBody, T> request) throws IOException {
-      var upload = new MonitoredUpload(buffer.toByteArray(), STALL_TIMEOUT);
+    private <T> T sendBuffer(BiFunction<RequestBody, String, T> request) throws IOException {
+      byte[] content = buffer.toByteArray();
+      String md5 = computeMd5(content);
+      var upload = new MonitoredUpload(content, STALL_TIMEOUT);
       RequestBody body =
           RequestBody.fromContentProvider(
               upload::openContent, buffer.size(), "application/octet-stream");
       buffer.reset();
-      return upload.sendRequest(formatPath(name), () -> callStore(name, () -> request.apply(body)));
+      return upload.sendRequest(
+          formatPath(name), () -> callStore(name, () -> request.apply(body, md5)));
     }
   }
 }

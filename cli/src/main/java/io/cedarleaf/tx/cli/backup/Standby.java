@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StandbyStart;
 import io.cedarleaf.tx.cli.common.CommandException;
+import io.cedarleaf.tx.transaction.maintenance.AbortDelays;
 import io.cedarleaf.tx.transaction.maintenance.ChangeWindow;
 import io.cedarleaf.tx.transaction.timestamp.ExpiryDates;
 import java.io.IOException;
@@ -85,10 +86,16 @@ final class Standby {
    * timestamp up to which it has exactly the primary's commits.
    */
   long promoteCluster(@Nullable Long maxTimestamp) throws IOException, InterruptedException {
+    return promoteCluster(maxTimestamp, /* isRehearsal= */ false);
+  }
+
+  /** With isRehearsal, the primary may keep serving. */
+  long promoteCluster(@Nullable Long maxTimestamp, boolean isRehearsal)
+      throws IOException, InterruptedException {
     states = connection.describeShards();
     checkLoaded();
     Restorer restorer = createRestorer();
-    checkNotPassed(maxTimestamp);
+    abandonIfPassed(maxTimestamp);
     ClockHistory history =
         requireNonNullElse(
             ArchiveDates.readHistory(archive.target()), ClockHistory.getDefaultInstance());
@@ -104,18 +111,16 @@ final class Standby {
       printMessage("Verifying the files that the standby has not applied");
       end = verifyRemainingFiles(maxTimestamp);
       states = connection.describeShards();
-      checkNotPassed(maxTimestamp);
+      abandonIfPassed(maxTimestamp);
     }
     printMessage("Stopping the shards for the promotion");
     long epoch = findMaximum(MaintenanceState::getPromotionEpoch);
     var proposal = RestoreRequest.newBuilder().setPromotionEpoch(epoch).setPromoteTimestamp(0);
     // No shard advances from here on, until shard 0 has decided on a timestamp or on resuming.
     states = restorer.sendToAllShards(proposal);
-    // mutation standby-resume: replace condition with `false`
-    if (hasPassed(maxTimestamp) && states.stream().allMatch(MaintenanceState::hasLossTerm)) {
-      resumeShards(epoch + 1);
-    }
-    checkNotPassed(maxTimestamp);
+    abandonIfPassed(maxTimestamp);
+    // mutation standby-promotion-mark: delete statement
+    markArchive(isRehearsal);
     proposal.setPromoteTimestamp(Math.max(end, findHighestTimestamp()));
     long timestamp = restorer.sendToShard(0, proposal).getPromotionTimestamp();
     if (timestamp == 0) {
@@ -138,6 +143,21 @@ final class Standby {
     checkLoaded();
     restorer.finishRestore(RestoreFinish.newBuilder(), new ExpiryDates(history, timestamp), states);
     return timestamp;
+  }
+
+  /** Precedes the irreversible step. A standby with a read-only archive must still be promoted. */
+  private void markArchive(boolean isRehearsal) {
+    var marks = new PromotionMarks(archive);
+    String standbyId = connection.map.getClusterId();
+    try {
+      if (!isPromoted() || !marks.listRehearsals().contains(standbyId)) {
+        marks.writeMark(standbyId, isRehearsal);
+      }
+    } catch (IOException exception) {
+      printMessage(
+          "Cannot mark the archive, so nothing will fence the old primary, and 'cedartx standby unfence' will not refuse: "
+              + exception.getMessage());
+    }
   }
 
   /** Lets the shards follow again, unless shard 0 has decided on a promotion's timestamp. */
@@ -406,7 +426,12 @@ final class Standby {
       if (batch == null) {
         break;
       }
-      state = restorer.sendToShard(shard, RestoreRequest.newBuilder().setApply(batch));
+      RestoreRequest.Builder request = RestoreRequest.newBuilder().setApply(batch);
+      // A node of release 0.8.0 refuses the field.
+      if (!state.hasLossTerm()) {
+        AbortDelays.foldDelays(request);
+      }
+      state = restorer.sendToShard(shard, request);
       if (state.getStandbyPosition().equals(batch.getStart())) {
         Thread.sleep(BLOCKED_BATCH_DELAY);
       }
@@ -414,19 +439,29 @@ final class Standby {
     return state;
   }
 
-  private boolean hasPassed(@Nullable Long maxTimestamp) {
-    return maxTimestamp != null && findHighestTimestamp() > maxTimestamp;
-  }
-
-  private void checkNotPassed(@Nullable Long maxTimestamp) {
-    if (maxTimestamp != null && hasPassed(maxTimestamp)) {
-      throw new CommandException(
-          "--at is %s, but the standby has applied commits up to %s (timestamp %d); pass a later time or none, or use 'cedartx restore' on a new cluster"
-              .formatted(
-                  ArchiveContent.formatTime(maxTimestamp),
-                  ArchiveContent.formatTime(findHighestTimestamp()),
-                  findHighestTimestamp()));
+  /** Throws if a shard has passed maxTimestamp, after it has undone a stop by any run. */
+  private void abandonIfPassed(@Nullable Long maxTimestamp)
+      throws IOException, InterruptedException {
+    if (maxTimestamp == null || findHighestTimestamp() <= maxTimestamp) {
+      return;
     }
+    String remedy = "pass a later time or none, or use 'cedartx restore' on a new cluster";
+    // mutation standby-resume: replace condition with `false`
+    if (states.stream().anyMatch(MaintenanceState::getPromoting)
+        && findMaximum(MaintenanceState::getPromotionTimestamp) == 0) {
+      if (states.stream().allMatch(MaintenanceState::hasLossTerm)) {
+        resumeShards(findMaximum(MaintenanceState::getPromotionEpoch) + 1);
+      } else {
+        remedy += ". To follow again, finalize the standby's upgrade, and repeat this command";
+      }
+    }
+    throw new CommandException(
+        "--at is %s, but the standby has applied commits up to %s (timestamp %d); %s"
+            .formatted(
+                ArchiveContent.formatTime(maxTimestamp),
+                ArchiveContent.formatTime(findHighestTimestamp()),
+                findHighestTimestamp(),
+                remedy));
   }
 
   private static boolean permitsTimestamp(MaintenanceState state, long timestamp) {

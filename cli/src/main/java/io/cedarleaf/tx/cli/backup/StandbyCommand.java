@@ -113,13 +113,18 @@ public final class StandbyCommand {
             "The last time to include, which the standby must not have passed. Default: the newest.")
     private @Nullable RequestedTime time;
 
+    @Option(
+        names = "--rehearsal",
+        description = "Let the primary keep serving. By default, its continuous backup fences it.")
+    private boolean isRehearsal;
+
     @Override
     void runCommand(ClusterConnection connection, Archive archive)
         throws IOException, InterruptedException {
       printReport(
           connection,
           new Standby(connection, archive, output.getErr())
-              .promoteCluster(RequestedTime.findTimestamp(time, archive.target())),
+              .promoteCluster(RequestedTime.findTimestamp(time, archive.target()), isRehearsal),
           "Cluster %s serves, and has every commit of the old primary up to %s.");
     }
   }
@@ -151,17 +156,18 @@ public final class StandbyCommand {
     @Override
     void runCommand(ClusterConnection connection, Archive archive)
         throws IOException, InterruptedException {
-      if (!archive.clusterId().equals(connection.map.getClusterId())) {
-        throw new CommandException(
-            "%s is the backup of cluster %s, but this is cluster %s; pass the --endpoints of the primary"
-                .formatted(archive.target(), archive.clusterId(), connection.map.getClusterId()));
-      }
+      checkPrimary(connection, archive);
       if (connection.map.getSplit().getSerializedSize() > 0) {
         throw new CommandException(
             "the cluster's shards are being split, so nothing was changed; wait until that has ended");
       }
-      long end = archive.readNewestFile().end();
-      boolean isFenced = findHighestEpoch(connection) % 2 == 1;
+      if (!new PromotionMarks(archive).listTakeovers().isEmpty()) {
+        setFence(connection, archive);
+        checkNoTakeover(archive);
+      }
+      // A new archive, and one after a gap, has a full backup before its next change file.
+      long end = archive.listContentFrom(archive.readNewestFile().end()).getEnd();
+      boolean isFenced = findHighestEpoch(connection.describeShards()) % 2 == 1;
       if (!isFenced && connection.fetchTimestamp() - end > Timestamps.toInterval(MAX_ARCHIVE_LAG)) {
         throw new CommandException(
             "%s is more than %d s behind, so nothing was changed; start 'cedartx backup --continuous', and let it catch up"
@@ -170,7 +176,7 @@ public final class StandbyCommand {
       if (!isFenced) {
         findGaplessStart(connection, archive, "nothing was changed");
       }
-      setFence(connection, /* isFenced= */ true);
+      setFence(connection, archive);
       long timestamp = connection.fetchTimestamp();
       long startNanos = System.nanoTime();
       while (archive.readNewestFile().end() < timestamp) {
@@ -181,6 +187,7 @@ public final class StandbyCommand {
         }
         Thread.sleep(POLL_INTERVAL);
       }
+      checkNoTakeover(archive);
       long start =
           findGaplessStart(
               connection,
@@ -194,6 +201,15 @@ public final class StandbyCommand {
               + ". Now promote a standby that has reached that time.");
     }
 
+    private static void checkNoTakeover(Archive archive) throws IOException {
+      List<String> standbyIds = new PromotionMarks(archive).listTakeovers();
+      if (!standbyIds.isEmpty()) {
+        throw new CommandException(
+            "the cluster is fenced, but the promotion of the standby %s began earlier, so that has only the commits up to the time that 'cedartx standby promote' prints"
+                .formatted(String.join(", ", standbyIds)));
+      }
+    }
+
     /**
      * Returns the end of the newest gap. Throws unless the standby has passed that. One that the
      * options do not name may be at any time since the oldest full backup.
@@ -201,6 +217,13 @@ public final class StandbyCommand {
     private long findGaplessStart(ClusterConnection connection, Archive archive, String consequence)
         throws IOException, InterruptedException {
       Long standbyTimestamp = readStandbyTimestamp(connection, archive);
+      List<String> rehearsalIds = new PromotionMarks(archive).listRehearsals();
+      // mutation standby-fence-rehearsal: replace condition with `false`
+      if (standbyTimestamp == null && !rehearsalIds.isEmpty()) {
+        throw new CommandException(
+            "the standby %s has been promoted, and gets no later commits. No --standby-endpoints shows that another one follows, so %s"
+                .formatted(String.join(", ", rehearsalIds), consequence));
+      }
       ArchiveContent content = archive.listContent();
       if (content.getSnapshots().isEmpty()) {
         throw new CommandException(
@@ -242,43 +265,129 @@ public final class StandbyCommand {
 
   @Command(
       name = "unfence",
-      description = "On a fenced primary: serve again. Only if no standby has been promoted.")
+      description = "On a fenced primary: serve again, unless a standby has been promoted.")
   static final class Unfence implements Callable<Integer> {
     @Mixin private ConnectionOptions connectionOptions;
     @Mixin private OutputOptions output;
+    @Mixin private TargetOptions targetOptions;
+
+    @Parameters(
+        paramLabel = "TARGET",
+        arity = "0..1",
+        description = "The archive that a promotion marks. Default: that of the fence.")
+    private @Nullable String location;
+
+    @Option(
+        names = "--force",
+        description =
+            "Serve although TARGET shows a promotion, or cannot be read. Only if no promoted standby has clients.")
+    private boolean isForced;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
       try (ClusterConnection connection = connectionOptions.connect()) {
-        setFence(connection, /* isFenced= */ false);
+        List<MaintenanceState> states = connection.describeShards();
+        if (isForced) {
+          dismissTakeovers(connection, states);
+        } else if (states.stream().anyMatch(state -> state.getFenceEpoch() % 2 == 1)) {
+          // mutation standby-unfence-mark: delete statement
+          checkNoTakeover(connection, states);
+        }
+        raiseEpoch(connection, findHighestEpoch(states), null);
       }
       output.printResult(Map.of("fenced", false), "The cluster is not fenced.");
       return 0;
     }
+
+    private void checkNoTakeover(ClusterConnection connection, List<MaintenanceState> states) {
+      List<String> standbyIds;
+      try {
+        standbyIds = openMarks(connection, states).listTakeovers();
+      } catch (IOException | CommandException exception) {
+        throw new CommandException(
+            "cannot check that no standby was promoted, so nothing was changed: %s. Pass the archive as TARGET, or --force if you know that none was"
+                .formatted(exception.getMessage()),
+            exception);
+      }
+      if (!standbyIds.isEmpty()) {
+        throw new CommandException(
+            "the standby %s has been promoted, and two serving clusters would diverge, so nothing was changed. To give up that standby and its commits, stop it, and pass --force"
+                .formatted(String.join(", ", standbyIds)));
+      }
+    }
+
+    private void dismissTakeovers(ClusterConnection connection, List<MaintenanceState> states) {
+      try {
+        openMarks(connection, states).dismissTakeovers();
+      } catch (IOException | CommandException exception) {
+        output
+            .getErr()
+            .println(
+                "If the archive shows a promotion, its continuous backup will fence the cluster again: "
+                    + exception.getMessage());
+      }
+    }
+
+    private PromotionMarks openMarks(ClusterConnection connection, List<MaintenanceState> states)
+        throws IOException {
+      String selected =
+          location != null
+              ? location
+              : states.stream()
+                  .map(MaintenanceState::getFenceArchive)
+                  .filter(name -> !name.isEmpty())
+                  .findFirst()
+                  .orElseThrow(() -> new CommandException("the fence names no archive"));
+      if (location == null && targetOptions.lacksEndpoint(selected)) {
+        throw new CommandException(selected + " needs --s3-endpoint");
+      }
+      Archive archive = Archive.openArchive(targetOptions.openTarget(selected));
+      checkPrimary(connection, archive);
+      return new PromotionMarks(archive);
+    }
   }
 
-  private static long findHighestEpoch(ClusterConnection connection)
+  private static void checkPrimary(ClusterConnection connection, Archive archive) {
+    if (!archive.clusterId().equals(connection.map.getClusterId())) {
+      throw new CommandException(
+          "%s is the backup of cluster %s, but this is cluster %s; pass the --endpoints of the primary"
+              .formatted(archive.target(), archive.clusterId(), connection.map.getClusterId()));
+    }
+  }
+
+  /** archive is null for an even epoch. */
+  static MaintenanceRequest.Builder createFenceRequest(
+      ClusterConnection connection, long epoch, @Nullable Archive archive) {
+    var request = MaintenanceRequest.newBuilder().setRaiseFenceEpoch(epoch);
+    return archive != null && connection.hasVersion2()
+        ? request.setFenceArchive(archive.target().formatLocation())
+        : request;
+  }
+
+  private static void setFence(ClusterConnection connection, Archive archive)
       throws IOException, InterruptedException {
-    return connection.describeShards().stream()
-        .mapToLong(MaintenanceState::getFenceEpoch)
-        .max()
-        .orElseThrow();
+    raiseEpoch(connection, findHighestEpoch(connection.describeShards()), archive);
+  }
+
+  private static long findHighestEpoch(List<MaintenanceState> states) {
+    return states.stream().mapToLong(MaintenanceState::getFenceEpoch).max().orElseThrow();
   }
 
   /**
    * No request is more than 2 above an epoch that a shard had when it was sent. So after two steps,
    * which add at least 3, no delayed request of an earlier command has an effect. That holds also
    * if that command has reached no shard, and if this one finds nothing to change.
+   *
+   * @param archive null removes the fence
    */
-  private static void setFence(ClusterConnection connection, boolean isFenced)
+  private static void raiseEpoch(
+      ClusterConnection connection, long highestEpoch, @Nullable Archive archive)
       throws IOException, InterruptedException {
-    long highestEpoch = findHighestEpoch(connection);
+    boolean isFenced = archive != null;
     long epoch = highestEpoch + ((highestEpoch % 2 == 1) == isFenced ? 2 : 1);
-    connection.broadcast(MaintenanceRequest.newBuilder().setRaiseFenceEpoch(epoch));
+    connection.broadcast(createFenceRequest(connection, epoch, archive));
     long finalEpoch = epoch + 2;
-    if (connection
-        .broadcast(MaintenanceRequest.newBuilder().setRaiseFenceEpoch(finalEpoch))
-        .stream()
+    if (connection.broadcast(createFenceRequest(connection, finalEpoch, archive)).stream()
         .anyMatch(state -> state.getFenceEpoch() != finalEpoch)) {
       throw new CommandException("another command has changed the fence meanwhile; run this again");
     }

@@ -32,11 +32,17 @@ final class TargetOptions {
       description = "The region of the bucket.")
   private String s3Region;
 
+  private static boolean isS3(String location) {
+    return location.regionMatches(
+        /* ignoreCase= */ true, 0, S3Target.SCHEME, 0, S3Target.SCHEME.length());
+  }
+
+  boolean lacksEndpoint(String location) {
+    return isS3(location) && s3Endpoint == null;
+  }
+
   Target openTarget(String location) {
-    boolean isS3 =
-        location.regionMatches(
-            /* ignoreCase= */ true, 0, S3Target.SCHEME, 0, S3Target.SCHEME.length());
-    if (isS3 && s3Endpoint != null) {
+    if (isS3(location) && s3Endpoint != null) {
       if (s3Endpoint.getHost() == null
           || !List.of("http", "https").contains(String.valueOf(s3Endpoint.getScheme()))) {
         throw createUsageError(

@@ -8,8 +8,10 @@ import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.Feed;
 import io.cedarleaf.tx.api.proto.FeedList;
 import io.cedarleaf.tx.api.proto.FeedPage;
+import io.cedarleaf.tx.api.proto.ListFeedsRequest;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.cli.common.CommandException;
@@ -20,6 +22,7 @@ import io.cedarleaf.tx.cli.common.TerminalText;
 import io.cedarleaf.tx.client.BlockingClient;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.FeedExpiredException;
+import io.cedarleaf.tx.client.UnavailableException;
 import io.cedarleaf.tx.server.json.JsonFeedResponses;
 import io.cedarleaf.tx.server.json.JsonResponses;
 import java.time.Duration;
@@ -184,21 +187,32 @@ public final class FeedCommand {
         // The loop below would wait for ever for a wrong endpoint.
         client.getClusterMap();
       } else {
-        endTimestamp =
-            client
-                .scan(
-                    ScanRequest.newBuilder()
-                        .setPartition("feed")
-                        .setKeysOnly(true)
-                        .setLimit(1)
-                        .build())
-                .getSnapshot();
+        endTimestamp = fetchTimestamp(client);
       }
       client.getFeeds().consume(request.build(), acknowledges, this::printPage);
       if (acknowledges) {
         client.getFeeds().acknowledge(name, request.getPosition());
       }
       output.getErr().println("position: " + request.getPosition());
+    }
+
+    /** Returns a timestamp above every commit so far, or 0 if the cluster gives none. */
+    private static long fetchTimestamp(BlockingClient client) {
+      var list = Request.newBuilder().setListFeeds(ListFeedsRequest.getDefaultInstance());
+      Response listing = client.execute(list.build());
+      if (listing.getFeedList().getTimestamp() != 0) {
+        return listing.getFeedList().getTimestamp();
+      }
+      // At cluster version 1 only a scan has a timestamp, and a fenced cluster refuses that.
+      var scan = ScanRequest.newBuilder().setPartition("feed").setKeysOnly(true).setLimit(1);
+      try {
+        return client.scan(scan.build()).getSnapshot();
+      } catch (UnavailableException exception) {
+        if (listing.hasRefusal()) {
+          throw exception;
+        }
+        return 0;
+      }
     }
 
     /** Returns whether to read on. */
@@ -219,7 +233,9 @@ public final class FeedCommand {
         throw new CommandException("cannot write to standard output");
       }
       request.setPosition(page.getPosition());
-      return page.getResolvedTimestamp() < endTimestamp;
+      return endTimestamp == 0
+          ? !page.getCaughtUp() || page.getResolvedTimestamp() == 0
+          : page.getResolvedTimestamp() < endTimestamp;
     }
   }
 

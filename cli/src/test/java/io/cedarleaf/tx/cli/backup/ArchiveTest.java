@@ -28,10 +28,13 @@ import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StandbyStart;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.RequestInterceptor;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -49,10 +52,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -565,6 +570,86 @@ class ArchiveTest {
     } finally {
       cluster.kill();
     }
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-dismissed-takeover",
+      rule = "A continuous backup does not undo an unfence that has dismissed the promotion.")
+  void backupDoesNotFenceForADismissedTakeover() throws Exception {
+    var marks = new PromotionMarks(archive);
+    marks.writeMark("standby", /* isRehearsal= */ false);
+    runOnNewCluster(
+        (request, next) -> {
+          if (request.getMaintenance().hasDescribe()) {
+            synchronized (marks) {
+              assertThatCode(marks::dismissTakeovers).doesNotThrowAnyException();
+            }
+          }
+          return next.apply(request);
+        },
+        connection -> {
+          var errors = new PrintWriter(Writer.nullWriter());
+          new PromotionMonitor(connection, archive, Duration.ZERO, errors).fenceIfReplaced();
+
+          assertThat(connection.describeShards()).allMatch(state -> state.getFenceEpoch() == 0);
+        });
+  }
+
+  /** The replies lack loss_term while the test simulates cluster version 1. */
+  @Test
+  @DetectsMutation(
+      name = "restore-needs-loss-term",
+      rule = "No load begins on a cluster that could not notice a data loss during it.")
+  void standbyAtVersion1WaitsForItsFinalization() throws Exception {
+    var isVersion1 = new AtomicBoolean(true);
+    var outcomes = new ConcurrentLinkedQueue<StoredOutcome>();
+    runOnNewCluster(
+        (request, next) -> {
+          request.getMaintenance().getRestore().getApply().getTransactionsList().stream()
+              .map(FeedTransaction::getOutcome)
+              .forEach(outcomes::add);
+          return next.apply(request)
+              .thenApply(
+                  response ->
+                      isVersion1.get() && response.hasMaintenanceState()
+                          ? response.toBuilder()
+                              .setMaintenanceState(
+                                  response.getMaintenanceState().toBuilder().clearLossTerm())
+                              .build()
+                          : response);
+        },
+        connection -> {
+          Standby standby = createStandby(connection);
+          assertThatThrownBy(() -> standby.loadShards(directory))
+              .isInstanceOf(ClusterConnection.OutageException.class)
+              .hasMessageContaining("cluster upgrade finalize");
+          isVersion1.set(false);
+          standby.loadShards(directory);
+
+          isVersion1.set(true);
+          passTimeDuringPromotion(connection, "Stopping");
+          assertThat(connection.describeShards()).allMatch(MaintenanceState::getPromoting);
+          isVersion1.set(false);
+          assertThatThrownBy(() -> standby.promoteCluster(120L)).hasMessageContaining("applied");
+          assertThat(connection.describeShards()).noneMatch(MaintenanceState::getPromoting);
+
+          isVersion1.set(true);
+          var abort =
+              StoredOutcome.newBuilder()
+                  .setId(TransactionIds.createId(0, 1))
+                  .setAbort(Outcome.newBuilder().setStatus(TransactionStatus.ABORTED));
+          writeChanges(
+              140,
+              160,
+              FeedTransaction.newBuilder()
+                  .setId(abort.getId())
+                  .setCommitTimestamp(150)
+                  .setOutcome(abort.setAbortTimestamp(150).setAbortDelay(7))
+                  .build());
+          standby.promoteCluster(null);
+          assertThat(outcomes).containsOnly(abort.setAbortTimestamp(157).clearAbortDelay().build());
+        });
   }
 
   /** The primary's clocks step 8 h forward once the standby has a value with a TTL of 2 h. */

@@ -18,7 +18,6 @@ import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -171,16 +170,63 @@ class StandbyClusterTest {
   }
 
   @Test
-  void unfenceRefusesAfterAPromotion() {
+  @DetectsMutation(
+      name = "standby-unfence-mark",
+      rule = "A primary stays fenced once the archive shows a promotion.")
+  @DetectsMutation(name = "standby-promotion-mark", rule = "A promotion marks the archive.")
+  void unfenceRefusesAfterAPromotion() throws Exception {
+    runOn(primary, "feed", "create", "consumer").parseJson();
     runOn(primary, "standby", "fence", archive).parseJson();
+    assertThat(runOn(primary, "feed", "read", "consumer").exitCode()).isZero();
+    promoteStandby();
+    backup.close();
+
+    runOn(primary, "standby", "unfence").assertFailure("has been promoted");
+    Path movedArchive = Files.move(archive, directory.resolve("moved"));
+    runOn(primary, "standby", "unfence").assertFailure("cannot check");
+    runOn(primary, "standby", "unfence", movedArchive).assertFailure("has been promoted");
+    assertWriteIsRefused(primary, "is fenced");
+
+    runOn(primary, "standby", "unfence", movedArchive, "--force").parseJson();
+    assertThat(listTakeovers(movedArchive)).isEmpty();
+    waitUntilNewSave();
+  }
+
+  @Test
+  void backupFencesAPrimaryThatReturnsAfterAPromotion() throws Exception {
+    primary.kill();
+    promoteStandby();
+    primary.start(LocalCluster.START_TIMEOUT);
+
+    try (var connection = new ClusterConnection(primary.createClientOptions(), WAIT_TIMEOUT, 1)) {
+      Conditions.waitUntil(
+          WAIT_TIMEOUT,
+          () -> connection.describeShards().stream().allMatch(s -> s.getFenceEpoch() % 2 == 1));
+    }
+    runOn(primary, "standby", "unfence").assertFailure("has been promoted");
+    runOn(primary, "standby", "fence", archive).assertFailure("began earlier");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-fence-rehearsal",
+      rule = "After any promotion, a fence needs evidence that another standby follows.")
+  void rehearsalLeavesThePrimaryServingAndIsNoSwitchover() throws Exception {
+    runOn(standby, "standby", "promote", archive, "--rehearsal").parseJson();
     promoteStandby();
 
-    BackupFixture.Result result = runOn(primary, "standby", "unfence");
+    assertThat(listTakeovers(archive)).isEmpty();
+    runOn(primary, "standby", "fence", archive).assertFailure("gets no later commits");
+    waitUntilNewSave();
+  }
 
-    KnownBug.expectFailure(
-        "W470",
-        "the exit code of unfence",
-        () -> assertThat(result.exitCode()).as("the exit code of unfence").isNotZero());
+  private static List<String> listTakeovers(Path location) throws Exception {
+    return new PromotionMarks(Archive.openArchive(new DirectoryTarget(location))).listTakeovers();
+  }
+
+  private void waitUntilNewSave() throws Exception {
+    long previousTimestamp = findNewestCommitTimestamp();
+    Conditions.waitUntil(WAIT_TIMEOUT, () -> findNewestCommitTimestamp() > previousTimestamp);
   }
 
   /** The backup and the writers keep the cluster map from before the splits. */
@@ -296,8 +342,7 @@ class StandbyClusterTest {
 
   /** Returns the timestamp of that save. */
   private long waitUntilNewSaveIsApplied() throws Exception {
-    long previousTimestamp = findNewestCommitTimestamp();
-    Conditions.waitUntil(WAIT_TIMEOUT, () -> findNewestCommitTimestamp() > previousTimestamp);
+    waitUntilNewSave();
     long timestamp = findNewestCommitTimestamp();
     try (var connection = connectToStandby()) {
       Conditions.waitUntil(

@@ -15,7 +15,9 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A one-node cluster that records requests and gives them all one response. */
@@ -27,6 +29,7 @@ final class FakeNode extends CedartxGrpc.CedartxImplBase implements AutoCloseabl
           .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
           .service(GrpcService.builder().addService(this).build())
           .build();
+  private final Map<Request.BodyCase, Response> responsesByType = new ConcurrentHashMap<>();
   private volatile Response response = Response.getDefaultInstance();
 
   FakeNode() {
@@ -39,6 +42,11 @@ final class FakeNode extends CedartxGrpc.CedartxImplBase implements AutoCloseabl
 
   void setResponse(String textFormat) throws IOException {
     response = TextFormat.parse(textFormat, Response.class);
+  }
+
+  /** Takes precedence over the response for all requests. */
+  void setResponse(Request.BodyCase type, String textFormat) throws IOException {
+    responsesByType.put(type, TextFormat.parse(textFormat, Response.class));
   }
 
   @Override
@@ -73,7 +81,7 @@ final class FakeNode extends CedartxGrpc.CedartxImplBase implements AutoCloseabl
   private Response.Builder buildResponse(Request request) {
     if (!request.hasGetClusterMap()) {
       requests.add(request);
-      return response.toBuilder();
+      return responsesByType.getOrDefault(request.getBodyCase(), response).toBuilder();
     }
     var placement = GroupPlacement.newBuilder().addNodeIds(0);
     return Response.newBuilder()

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.cli.Main;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -18,20 +17,29 @@ class FencedFeedReadTest {
   @Test
   void feedReadSendsNoRequestThatFencedClusterRefuses() throws IOException {
     node.setResponse("feed_page { position: 'end' resolved_timestamp: 4096 caught_up: true }");
-    var output = new PrintWriter(new StringWriter());
+    node.setResponse(Request.BodyCase.LIST_FEEDS, "feed_list { timestamp: 4096 }");
 
-    Main.createCommandLine()
+    assertThat(readFeed()).isZero();
+    assertThat(node.requests)
+        .map(Request::getBodyCase)
+        .contains(Request.BodyCase.READ_FEED)
+        .doesNotContain(Request.BodyCase.SCAN, Request.BodyCase.READ);
+  }
+
+  @Test
+  void feedReadAtClusterVersion1EndsOnceItHasCaughtUp() throws IOException {
+    node.setResponse("feed_page { position: 'end' resolved_timestamp: 4096 caught_up: true }");
+    node.setResponse(Request.BodyCase.LIST_FEEDS, "feed_list {}");
+    node.setResponse(Request.BodyCase.SCAN, "refusal { code: UNAVAILABLE message: 'fenced' }");
+
+    assertThat(readFeed()).isZero();
+  }
+
+  private int readFeed() {
+    var output = new PrintWriter(new StringWriter());
+    return Main.createCommandLine()
         .setOut(output)
         .setErr(output)
         .execute("feed", "read", "name", "--endpoints", node.getEndpoint());
-
-    assertThat(node.requests).isNotEmpty();
-    KnownBug.expectFailure(
-        "P303",
-        "SCAN",
-        () ->
-            assertThat(node.requests)
-                .map(Request::getBodyCase)
-                .doesNotContain(Request.BodyCase.SCAN, Request.BodyCase.READ));
   }
 }

@@ -11,9 +11,12 @@ import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.key.CursorScope;
+import io.cedarleaf.tx.transaction.maintenance.AbortDelays;
+import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.runtime.ObservedTimestamps;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.state.ChangeCompactor;
 import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
 import java.util.ArrayList;
@@ -90,7 +93,7 @@ record MaintenanceRouter(
       rpcClient.callSlots(
           shardMap,
           shard,
-          () -> client.createCall().build(),
+          () -> createCall(client),
           () -> client.isActive() && client.shardMap.equals(shardMap),
           reply -> {
             responses.add(reply.getResponse());
@@ -105,6 +108,21 @@ record MaintenanceRouter(
             callShards(client);
           });
     }
+  }
+
+  private Call createCall(ClientRequest client) {
+    Call.Builder call = client.createCall();
+    // A replica of release 0.8.0 would drop abort_delay, and so differ from the others.
+    // mutation restore-abort-delay-gate: replace condition with `false`
+    if (call.getRequest().getMaintenance().hasRestore()
+        && context.map.getVersions().getActive() < ClusterVersionNumbers.VERSION_2) {
+      boolean isIntact = call.getRequestChecksum() == Protos.computeChecksum(call.getRequest());
+      AbortDelays.foldDelays(call.getRequestBuilder().getMaintenanceBuilder().getRestoreBuilder());
+      if (isIntact) {
+        call.setRequestChecksum(Protos.computeChecksum(call.getRequest()));
+      }
+    }
+    return call.build();
   }
 
   private static Response mergeResponses(List<Response> responses) {

@@ -86,7 +86,7 @@ public final class Maintainer {
   }
 
   public void handleRequest(MaintenanceRequest request, int timeoutMillis, Responder responder) {
-    if (request.getObservedTimestamp() != 0
+    if ((request.getObservedTimestamp() != 0 || !request.getFenceArchive().isEmpty())
         && leadership.log.getGroupVersion() < ClusterVersionNumbers.VERSION_2) {
       leadership.sendRefusal(
           responder, RefusalCode.UNAVAILABLE, ObservedTimestamps.UPGRADE_MESSAGE);
@@ -144,7 +144,8 @@ public final class Maintainer {
               responder);
         }
       }
-      case RAISE_FENCE_EPOCH -> raiseFenceEpoch(request.getRaiseFenceEpoch(), responder);
+      case RAISE_FENCE_EPOCH ->
+          raiseFenceEpoch(request.getRaiseFenceEpoch(), request.getFenceArchive(), responder);
       case SET_RETENTION_SECONDS ->
           setRetention(request.getSetRetentionSeconds(), request.getObservedTimestamp(), responder);
       case BODY_NOT_SET -> throw new VerifyException("a maintenance request has no body");
@@ -387,8 +388,9 @@ public final class Maintainer {
   }
 
   /** Like beginRestore, it ends this leader's running commits, so no final record follows it. */
-  private void raiseFenceEpoch(long epoch, Responder responder) {
-    proposeCommand(Command.newBuilder().setRaiseFenceEpoch(epoch), responder);
+  private void raiseFenceEpoch(long epoch, String archive, Responder responder) {
+    proposeCommand(
+        Command.newBuilder().setRaiseFenceEpoch(epoch).setFenceArchive(archive), responder);
     // mutation standby-fence-new-leader: replace condition with `false`
     if (epoch > table.getState().getFenceEpoch()) {
       leadership.proposals.closeQueue();

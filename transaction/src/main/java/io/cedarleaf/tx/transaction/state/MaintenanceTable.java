@@ -103,11 +103,16 @@ public final class MaintenanceTable {
     state.setWritten(true);
   }
 
-  void raiseFenceEpoch(long epoch) {
+  void raiseFenceEpoch(long epoch, String archive) {
     // The attempts of the leader that replaces the proposer need other sequence numbers.
     state.setBeginCount(state.getBeginCount() + 1);
     // mutation standby-fence-epoch: replace `Math.max(state.getFenceEpoch(), epoch)` with `epoch`
     state.setFenceEpoch(Math.max(state.getFenceEpoch(), epoch));
+    if (!isFenced()) {
+      state.clearFenceArchive();
+    } else if (epoch == state.getFenceEpoch() && !archive.isEmpty()) {
+      state.setFenceArchive(archive);
+    }
   }
 
   void setRetention(long seconds, long observedTimestamp) {

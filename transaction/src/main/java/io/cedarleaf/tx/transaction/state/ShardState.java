@@ -242,7 +242,8 @@ public final class ShardState {
         tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
       }
       case REPLAY -> maintenance.applyReplay(command.getReplay(), commitApplier);
-      case RAISE_FENCE_EPOCH -> maintenance.raiseFenceEpoch(command.getRaiseFenceEpoch());
+      case RAISE_FENCE_EPOCH ->
+          maintenance.raiseFenceEpoch(command.getRaiseFenceEpoch(), command.getFenceArchive());
       case EXPAND_RANGE -> commitApplier.applyExpansion(command.getExpandRange());
       case FEED ->
           feeds.applyCommand(

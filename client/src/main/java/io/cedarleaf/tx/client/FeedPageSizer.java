@@ -2,6 +2,7 @@ package io.cedarleaf.tx.client;
 
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.ObjectSizes;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import java.time.Duration;
 
@@ -70,11 +71,15 @@ final class FeedPageSizer {
     if (elapsedNanos > Math.min(maxGrowthNanos, minElapsedNanos + MAX_QUEUE_NANOS)) {
       readCount = Math.max(1, readCount - 1);
     } else if (sizeBytes == previousBytes) {
-      int partCount = FeedPosition.decodePosition(page.getPosition()).partCount();
-      long maxCount = Math.min(MAX_READ_COUNT, maxBufferBytes / partCount / sizeBytes);
       // mutation feed-parallel-reads: replace `readCount + 1` with `1`
-      readCount = (int) Math.max(1, Math.min(readCount + 1, maxCount));
+      readCount = Math.min(readCount + 1, MAX_READ_COUNT);
     }
+    long heapBytes =
+        page.getSerializedSize()
+            + ObjectSizes.estimateOverheadBytes(page.getTransactionsList(), page.getRecordsList());
+    int partCount = FeedPosition.decodePosition(page.getPosition()).partCount();
+    long maxCount = maxBufferBytes / partCount / Math.max(sizeBytes, heapBytes);
+    readCount = (int) Math.max(1, Math.min(readCount, maxCount));
   }
 
   /** Records that the reads after a page were useless. */

@@ -4,16 +4,20 @@ import static io.cedarleaf.tx.api.Steps.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A leader refuses a feed's page for which its memory budget has no room. */
@@ -48,6 +52,29 @@ class FeedMemoryTest extends Scenario {
     read.setPosition(firstShard.getFeedPage().getPosition());
 
     assertThat(readAfterShortage().getFeedPage().getRecordsList()).hasSize(VALUE_COUNT);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-object-charge",
+      rule = "A page that waits for a shard is charged for the objects of its changes.")
+  void smallChangesAreChargedForTheirObjects() {
+    createFeed(/* includesSnapshot= */ false);
+    String position =
+        submit(Request.newBuilder().setReadFeed(read)).awaitResponse().getFeedPage().getPosition();
+    commit(
+        PARTICIPANT,
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> Steps.add(createKey(PARTICIPANT, "c" + index), 1))
+            .toArray(Step[]::new));
+    read.setPosition(position).setMaxTimestamp(takeSnapshot());
+    network.hold(TestNetwork.isCall(Call.BodyCase.FEED, HOME));
+
+    TestNode gateway = cluster.addGateway(OPTIONS);
+    submit(gateway, Request.newBuilder().setReadFeed(read));
+    cluster.advanceMillis(100);
+
+    assertThat(gateway.getMemoryBudget().getUsedBytes(Use.LOADS)).isGreaterThan(1_000 * 170);
   }
 
   private void createFeed(boolean includesSnapshot) {

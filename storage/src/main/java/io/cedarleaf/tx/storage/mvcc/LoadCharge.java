@@ -32,6 +32,11 @@ public final class LoadCharge {
     sizeBytes += addedBytes;
   }
 
+  /** Like addBytes, for memory that the serialized form does not repeat. */
+  public void addOverhead(long overheadBytes) {
+    addBytes(overheadBytes / COPY_COUNT);
+  }
+
   private void raiseCharge(long requiredBytes) {
     long chargedBytes = reservation.getSizeBytes();
     if (requiredBytes <= chargedBytes) {

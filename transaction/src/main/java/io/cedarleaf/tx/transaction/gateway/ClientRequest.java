@@ -219,10 +219,19 @@ final class ClientRequest {
 
   /** Charges sizeBytes more of a partial result until the response. Throws OVERLOADED. */
   void chargeResult(int sizeBytes) {
+    getResultCharge().addBytes(sizeBytes);
+  }
+
+  /** Like chargeResult, for the objects of a parsed result. */
+  void chargeObjects(long overheadBytes) {
+    getResultCharge().addOverhead(overheadBytes);
+  }
+
+  private LoadCharge getResultCharge() {
     if (resultCharge == null) {
       resultCharge = new LoadCharge(context.environment.getMemoryBudget());
     }
-    resultCharge.addBytes(sizeBytes);
+    return resultCharge;
   }
 
   void releaseResult() {

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.ObjectSizes;
 import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.AcknowledgeFeedRequest;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
@@ -147,6 +148,11 @@ final class FeedGateway {
                       return;
                     }
                     client.chargeResult(reply.getSerializedSize());
+                    // mutation feed-object-charge: delete statement
+                    client.chargeObjects(
+                        ObjectSizes.estimateOverheadBytes(
+                            reply.getFeed().getTransactionsList(),
+                            reply.getFeed().getSnapshotPage().getRecordsList()));
                     repliesByShard.put(shard, reply.getFeed());
                     if (repliesByShard.size() == shards.size()) {
                       List<FeedReply> replies = shards.stream().map(repliesByShard::get).toList();

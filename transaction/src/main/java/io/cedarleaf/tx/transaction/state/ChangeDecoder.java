@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.FeedPosition;
+import io.cedarleaf.tx.api.ObjectSizes;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.SlotSet;
 import io.cedarleaf.tx.api.proto.Change;
@@ -48,6 +49,7 @@ public final class ChangeDecoder {
   private final List<Change.Builder> incompleteChanges = new ArrayList<>();
 
   private long sizeBytes;
+  private long elementCount;
 
   private boolean rowHasValues;
 
@@ -87,6 +89,7 @@ public final class ChangeDecoder {
     if (transaction.getChangesCount() > 0 || transaction.hasOutcome()) {
       transactions.add(transaction);
       sizeBytes += content.capacity();
+      elementCount += 1 + transaction.getChangesCount();
     }
   }
 
@@ -99,9 +102,9 @@ public final class ChangeDecoder {
     return missingValues;
   }
 
-  /** Returns the approximate size of the transactions, without the missing values. */
+  /** Returns the approximate heap of the transactions, without the missing values. */
   public long getSizeBytes() {
-    return sizeBytes;
+    return sizeBytes + elementCount * ObjectSizes.ELEMENT_BYTES;
   }
 
   /** loadedValues has a record for each missing value. */

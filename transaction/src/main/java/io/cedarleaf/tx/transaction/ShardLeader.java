@@ -82,7 +82,7 @@ final class ShardLeader {
     this.feedHandler = new FeedHandler(leadership, feedExpirer);
     this.sweeper = new Sweeper(validator, coordinator, participant, feedExpirer);
     this.maintainer = new Maintainer(leadership);
-    this.expirer = new ValueExpirer(leadership, validator.keys, gateway);
+    this.expirer = new ValueExpirer(validator, gateway);
     this.purger = new OutcomePurger(leadership);
     this.detailEraser = new AbortDetailEraser(leadership);
     this.splitSource = new SplitSource(validator, () -> unappliedBytes > 0);

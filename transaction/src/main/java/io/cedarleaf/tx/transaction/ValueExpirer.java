@@ -16,14 +16,19 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.storage.key.EncodedKey;
 import io.cedarleaf.tx.storage.shard.ShardStore.Expiry;
+import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
+import io.cedarleaf.tx.transaction.gateway.ResponseSink;
+import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Intent;
-import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.intent.KeyState;
+import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.timestamp.Lifetimes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +37,11 @@ final class ValueExpirer {
   /** Bounds the outcomes that a steady trickle of expiries stores. */
   private static final long INTERVAL_MILLIS = 1_000;
 
-  /** The pause after a pass, for each batch that it spent on values which a jump keeps. */
+  /** The pause after a pass, for each batch that it spent on values which it cannot delete. */
   private static final long SKIPPED_BATCH_DELAY_MILLIS = 100;
 
   private final Leadership leadership;
-  private final KeyCache keys;
+  private final Validator validator;
   private final Gateway gateway;
   private long nextBatchNanos;
   private boolean isBatchRunning;
@@ -45,16 +50,16 @@ final class ValueExpirer {
   private int batchKeyCount;
 
   /**
-   * After a jump of the timestamps, the index starts with values that are not due yet. While a pass
-   * continues behind those, this is the last row that it has seen.
+   * The index may start with values that an intent blocks, or that are not due yet after a jump of
+   * the timestamps. While a pass continues behind those, this is the last row that it has seen.
    */
   private @Nullable Expiry cursor;
 
   private int skippedBatchCount;
 
-  ValueExpirer(Leadership leadership, KeyCache keys, Gateway gateway) {
-    this.leadership = leadership;
-    this.keys = keys;
+  ValueExpirer(Validator validator, Gateway gateway) {
+    this.leadership = validator.leadership;
+    this.validator = validator;
     this.gateway = gateway;
     nextBatchNanos = leadership.context.getNowNanos();
     batchKeyCount = leadership.context.options.batchKeyCount();
@@ -80,14 +85,15 @@ final class ValueExpirer {
     long timestamp = leadership.timestampClient.getNewestTimestamp();
     Lifetimes lifetimes =
         leadership.state.maintenance.addInheritedJumps(leadership.timestampClient.getLifetimes());
-    moveCursor(expiries, lifetimes);
     // mutation expiry-due: delete `isDue(expiry, lifetimes) &&`
     List<Step> steps =
         expiries.stream()
             .filter(expiry -> isDue(expiry, lifetimes) && !hasStalledIntent(expiry.key()))
             .map(ValueExpirer::createDeletion)
             .toList();
+    moveCursor(expiries, lifetimes, steps.size());
     if (steps.isEmpty()) {
+      resizeBatch(2L * batchKeyCount);
       finishBatch(INTERVAL_MILLIS);
       return;
     }
@@ -101,20 +107,43 @@ final class ValueExpirer {
         Request.newBuilder()
             .setCommit(CommitRequest.newBuilder().setId(id).addAllSteps(steps))
             .build();
-    gateway.submit(
-        new RequestView().wrap(request),
-        response -> receiveOutcome(response.decode().getOutcome(), steps.size()));
+    gateway.submit(new RequestView().wrap(request), new BatchSink(steps.size()));
+  }
+
+  /**
+   * Ends a batch at its outcome, or once it has met an intent that was not stalled at its start.
+   */
+  private final class BatchSink implements ResponseSink {
+    private final int keyCount;
+    private boolean isStalled;
+
+    BatchSink(int keyCount) {
+      this.keyCount = keyCount;
+    }
+
+    @Override
+    public void acceptResponse(ClientResponse response) {
+      if (!isStalled) {
+        receiveOutcome(response.decode().getOutcome(), keyCount);
+      }
+    }
+
+    @Override
+    public void onStalled() {
+      isStalled = true;
+      cursor = null;
+      finishBatch(/* delayMillis= */ 0);
+    }
   }
 
   private static boolean isDue(Expiry expiry, Lifetimes lifetimes) {
     return lifetimes.hasEnded(expiry.version(), expiry.expiresAt());
   }
 
-  private void moveCursor(List<Expiry> expiries, Lifetimes lifetimes) {
+  private void moveCursor(List<Expiry> expiries, Lifetimes lifetimes, int deletionCount) {
     boolean mayPrecedeDueValue =
         !expiries.isEmpty() && expiries.getLast().expiresAt() <= lifetimes.nowTimestamp();
-    boolean skipsValue =
-        mayPrecedeDueValue && !expiries.stream().allMatch(expiry -> isDue(expiry, lifetimes));
+    boolean skipsValue = mayPrecedeDueValue && deletionCount < expiries.size();
     // mutation expiry-skip-kept-values: replace condition with `false`
     if (skipsValue || (mayPrecedeDueValue && cursor != null)) {
       cursor = expiries.getLast();
@@ -131,10 +160,14 @@ final class ValueExpirer {
       leadership.context.countEvent(Event.EXPIRY_COMMITTED);
     }
     int maxKeyCount = leadership.context.options.batchKeyCount();
-    batchKeyCount = Math.clamp(hasConflict ? keyCount / 2 : 2L * batchKeyCount, 1, maxKeyCount);
+    resizeBatch(hasConflict ? keyCount / 2 : 2L * batchKeyCount);
     // A batch of long keys is full at a fraction of the count.
     boolean hasBacklog = hasConflict || (isCommitted && keyCount > maxKeyCount / 32);
     finishBatch(hasBacklog ? 0 : INTERVAL_MILLIS);
+  }
+
+  private void resizeBatch(long keyCount) {
+    batchKeyCount = Math.clamp(keyCount, 1, leadership.context.options.batchKeyCount());
   }
 
   private void finishBatch(long delayMillis) {
@@ -149,13 +182,19 @@ final class ValueExpirer {
 
   /** The home of such an intent is probably down, and the whole batch would wait for it. */
   private boolean hasStalledIntent(EncodedKey key) {
-    KeyState state = keys.findKey(key);
-    return state != null
-        && state.getUses().stream()
-            .anyMatch(
-                use ->
-                    use.claim instanceof Intent intent
-                        && intent.hasExceededMaxAge(leadership.context));
+    List<Claim> claims = new ArrayList<>();
+    KeyState state = validator.keys.findKey(key);
+    if (state != null) {
+      state.getUses().forEach(use -> claims.add(use.claim));
+    }
+    validator.claims.deletions.findDeletions(key).forEach(deletion -> claims.add(deletion.claim()));
+    if (validator.claims.hasRangeUses()) {
+      validator.claims.findRangeClaims(new TreeSet<>(List.of(key)), claims::add);
+    }
+    return claims.stream()
+        .anyMatch(
+            claim ->
+                claim instanceof Intent intent && intent.hasExceededMaxAge(leadership.context));
   }
 
   private static Step createDeletion(Expiry expiry) {

@@ -2,13 +2,16 @@ package io.cedarleaf.tx.transaction;
 
 import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.checkRange;
+import static io.cedarleaf.tx.api.Steps.deleteRange;
 import static io.cedarleaf.tx.api.Steps.key;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
@@ -55,6 +58,10 @@ class DeadShardIsolationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(name = "stall-watch-slot", rule = "A stalled read of a watch frees its slot.")
+  @DetectsMutation(
+      name = "stall-blocked-reads",
+      rule = "A leader reports the reads that a stalled intent blocks.")
   void blockedWatchesDelayNoWatchOfAnotherPartition() {
     List<Key> blockedKeys = createKeysInOtherPartitions(32);
     long since = takeSnapshot();
@@ -67,10 +74,7 @@ class DeadShardIsolationTest extends Scenario {
     PendingResponse watch = startScan(createWatch(KEY, since));
     cluster.advanceMillis(1_000);
 
-    KnownBug.expectFailure(
-        "H305",
-        "the watch is answered",
-        () -> assertThat(watch.isDone()).as("the watch is answered").isTrue());
+    assertThat(watch.isDone()).as("the watch is answered").isTrue();
   }
 
   @Test
@@ -82,13 +86,102 @@ class DeadShardIsolationTest extends Scenario {
 
     cluster.advanceMillis(35_000);
 
-    RecordKind kind = read(freeKey).getKind();
-    KnownBug.expectFailure("H306", "VALUE", () -> assertThat(kind).isEqualTo(RecordKind.ABSENT));
+    assertThat(read(freeKey).getKind()).isEqualTo(RecordKind.ABSENT);
   }
 
   @Test
+  void blockedValuesDelayNoExpiryBehindThem() {
+    Key freeKey = createKeysInOtherPartitions(1).getFirst();
+    for (int batch = 0; batch < 3; batch++) {
+      String prefix = batch + "/";
+      commit(
+          PARTICIPANT,
+          IntStream.range(0, OPTIONS.batchKeyCount())
+              .mapToObj(
+                  index ->
+                      put(key(KEY.getPartition(), prefix + index), OLD, ANY, Duration.ofSeconds(3)))
+              .toArray(Step[]::new));
+    }
+    commit(PARTICIPANT, put(freeKey, OLD, ANY, Duration.ofSeconds(5)));
+    strandIntents(deleteRange(ItemRange.ofPrefix(KEY.getPartition(), "")));
+
+    cluster.advanceMillis(6_000);
+
+    assertThat(read(freeKey).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "stall-blocked-validations",
+      rule = "A leader reports the validations that a stalled intent blocks.")
+  void batchThatMeetsANewIntentDelaysNoExpiry() {
+    Key freeKey = createKeysInOtherPartitions(1).getFirst();
+    commit(
+        PARTICIPANT,
+        put(KEY, OLD, ANY, Duration.ofSeconds(5)),
+        put(freeKey, OLD, ANY, Duration.ofSeconds(5)));
+    cluster.advanceMillis(4_900);
+    strandIntents(checkRange(KEY.getPartition(), "", takeSnapshot()));
+
+    cluster.advanceMillis(2_000);
+
+    assertThat(read(freeKey).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  @DetectsMutation(name = "stall-returns-credits", rule = "A stalled request returns its credits.")
+  void blockedScansDelayNoOtherScan() {
+    strandIntents(add(KEY, 1));
+    for (int count = 0; count < 200; count++) {
+      startScan(createScan(KEY));
+    }
+
+    assertThat(startScan(createScan(OTHER_KEY)).isDone()).isTrue();
+  }
+
+  @Test
+  @DetectsMutation(name = "stall-notice-gate", rule = "No stall notice precedes cluster version 2.")
+  void sendsNoStallNoticeAtClusterVersion1() {
+    ClusterMap.Builder map = cluster.getMap().toBuilder();
+    map.getVersionsBuilder().setActive(1);
+    cluster.publishMap(map);
+    strandIntents(add(KEY, 1));
+
+    long stallCount = cluster.getEventCount(Event.REQUEST_STALLED);
+
+    startScan(createScan(KEY));
+    cluster.advanceMillis(1_000);
+
+    assertThat(cluster.getEventCount(Event.REQUEST_STALLED)).isEqualTo(stallCount);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "stall-eviction",
+      rule = "The requests that wait for an unresponsive shard leave half of a loop's limit free.")
+  void requestsForDeadShardLeaveRoomForABurst() {
+    network.hold(TestNetwork.isTo(home.getLeader()));
+    for (int count = 0; count < 1_000; count++) {
+      submit(gateway, createRead(0, HOME_KEY).setTimeoutMillis(60_000));
+    }
+    cluster.advanceMillis(3_000);
+
+    List<PendingResponse> reads =
+        IntStream.range(0, 200)
+            .mapToObj(_ -> new PendingResponse(cluster, gateway, createRead(0, KEY).build()))
+            .toList();
+
+    reads.forEach(PendingResponse::awaitRead);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "stall-large-requests",
+      rule = "A large request waits for a silent shard in that shard's queue.")
   void scansOfDeadShardDelayNoScanOfHealthyShard() {
     network.hold(TestNetwork.isTo(home.getLeader()));
+    startScan(createScan(HOME_KEY));
+    cluster.advanceMillis(200);
     for (int count = 0; count < 500; count++) {
       var scan = Request.newBuilder().setScan(createScan(HOME_KEY));
       submit(gateway, scan.setTimeoutMillis(60_000));
@@ -98,10 +191,7 @@ class DeadShardIsolationTest extends Scenario {
 
     Response response = startScan(createScan(KEY)).awaitResponse();
 
-    KnownBug.expectFailure(
-        "H318",
-        "large requests arrive faster",
-        () -> assertThat(response.hasReadResult()).as("%s", response).isTrue());
+    assertThat(response.hasReadResult()).as("%s", response).isTrue();
   }
 
   private void strandIntents(Step... steps) {

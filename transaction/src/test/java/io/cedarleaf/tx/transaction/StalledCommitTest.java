@@ -35,9 +35,8 @@ class StalledCommitTest extends Scenario {
   @Test
   @DetectsMutation(
       name = "memory-stalled-staged-commit",
-      rule =
-          "A refused commit makes its node abort the large commits that wait for a silent shard.")
-  void abortsAStalledStagedCommitOnceAnotherIsRefused() {
+      rule = "A node that is low on memory aborts the large commits that wait for a silent shard.")
+  void abortsAStalledStagedCommitBeforeAnotherIsRefused() {
     PendingResponse save = startStalledCommit(createId(HOME), add(HOME_KEY, 1));
     PendingResponse stalled = startStalledCommit(id, stage(0, put(KEY, VALUE, ANY)));
     TransactionId healthyId = createId(HOME);
@@ -49,7 +48,8 @@ class StalledCommitTest extends Scenario {
     // Beside its headroom, only one of the two commits fits.
     budget.forceCharge(Use.RESPONSES, budget.getLimitBytes() * 2 / 3 - (30 << 20));
 
-    assertRetryCommits(healthyId, createReference(step));
+    cluster.advanceMillis(3_000);
+    startCommit(healthyId, createReference(step)).awaitCommit();
 
     stalled.awaitAbort(ABORT_REASON_UNAVAILABLE);
     outage.release();

@@ -51,6 +51,10 @@ public final class LoadCharge {
     }
   }
 
+  public long getChargedBytes() {
+    return reservation.getSizeBytes();
+  }
+
   public void release() {
     reservation.release();
   }

@@ -127,6 +127,11 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
       steps.copyGroup(groupStart, buffer, call.limit());
     }
 
+    @Override
+    protected void onStalled() {
+      Commit.this.onStalled();
+    }
+
     /** The waiting request starts a new commit, which groups the steps again. */
     @Override
     protected void onMoved() {
@@ -181,6 +186,7 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   private int homeGroupStart = NO_GROUP;
   private long deadlineNanos;
   private boolean requestedAbort;
+  private boolean isStalled;
 
   /** 0 while an oracle timestamp is being fetched. */
   private long oracleTimestamp;
@@ -553,6 +559,18 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
   @Override
   public void onRefused(Response refusal) {
     confirmRefusal(refusal);
+  }
+
+  @Override
+  public void onStalled() {
+    if (!isStalled) {
+      isStalled = true;
+      request.responder.sendStallNotice();
+    }
+  }
+
+  boolean isStalled() {
+    return isStalled && isActive();
   }
 
   /** Staged intents are also missing once a later leader has finished the transaction. */

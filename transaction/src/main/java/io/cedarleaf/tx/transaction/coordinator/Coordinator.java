@@ -196,6 +196,9 @@ public final class Coordinator {
     } else if (records.isExpired(status)) {
       request.responder.sendResponse(Messages.EXPIRED);
     } else if (status.isBusy() || status.proposedStagingCount > 0 || startCommit(status, request)) {
+      if (!request.started && status.commit != null && status.commit.isStalled()) {
+        request.responder.sendStallNotice();
+      }
       records.waitForChange(status, request);
     }
   }

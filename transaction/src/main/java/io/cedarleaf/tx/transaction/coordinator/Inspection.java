@@ -110,7 +110,8 @@ public final class Inspection {
                 Call.newBuilder().setGetStagedSteps(query)::build,
                 () -> pendingReplyCount > 0 && leadership.isActiveBefore(deadlineNanos),
                 reply -> receiveContent(steps, reply.getResponse()),
-                this::requestResend));
+                this::requestResend,
+                responder::sendStallNotice));
   }
 
   private void requestResend() {

@@ -255,7 +255,8 @@ public final class Stager {
                   staging.pendingShards.clear(shard);
                   writeIntents(
                       status, staging, batch.getStagesList().stream().map(Stage::getStep).toList());
-                }));
+                },
+                staging.responder::sendStallNotice));
   }
 
   private void receiveReply(StatusRecord status, Staging staging, int shard, Reply reply) {

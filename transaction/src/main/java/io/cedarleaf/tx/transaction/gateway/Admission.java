@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.gateway;
 import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -15,14 +16,19 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a client request once it has passed the {@link CreditQueue} of each shard that it names.
- * Reads and writes have separate queues, and all large requests share one.
+ * Reads and writes have separate queues, and all large requests share one. A stalled request holds
+ * only the credits of the shards that do not answer. See journal/stalled-requests.md.
  */
 final class Admission {
   /** Stands for a resource that no loop measures. */
@@ -34,6 +40,11 @@ final class Admission {
   private final ProtocolContext context;
   private final ShardRpcClient rpcClient;
   private final Consumer<ClientRequest> starter;
+  private final Consumer<ClientRequest> evictor;
+  private final EvictionPolicy evictionPolicy;
+
+  /** The started requests that have stalled, at most a quarter of maxRequestCount. */
+  private final Set<ClientRequest> stalledRequests = new LinkedHashSet<>();
 
   /** The large requests, an unused element, and each shard's writes and reads. Created lazily. */
   private @Nullable CreditQueue[] queues;
@@ -49,8 +60,17 @@ final class Admission {
   private int finishedReadCount;
   private int finishedWriteCount;
 
-  /** Each request that is given to starter must be given to {@link #releaseRequest} later. */
-  Admission(ProtocolContext context, ShardRpcClient rpcClient, Consumer<ClientRequest> starter) {
+  /**
+   * Each request that is given to starter must be given to {@link #releaseRequest} later. evictor
+   * ends a started request.
+   */
+  Admission(
+      ProtocolContext context,
+      ShardRpcClient rpcClient,
+      Consumer<ClientRequest> starter,
+      Consumer<ClientRequest> evictor) {
+    this.evictor = evictor;
+    this.evictionPolicy = new EvictionPolicy(context, rpcClient);
     this.context = context;
     this.rpcClient = rpcClient;
     this.starter = starter;
@@ -77,7 +97,36 @@ final class Admission {
     }
   }
 
+  void stallRequest(ClientRequest request) {
+    // Beyond this limit only credits bound the calls that wait at the leaders.
+    // mutation stall-returns-credits: replace condition with `false`
+    if (stalledRequests.size() < context.options.maxRequestCount() / 4) {
+      stalledRequests.add(request);
+      returnCredits(request);
+    }
+  }
+
+  /** The credits of a shard that does not answer limit the backlog that its next leader gets. */
+  private void returnCredits(ClientRequest request) {
+    for (int index = request.creditedShards.length - 1; index >= 0; index--) {
+      CreditQueue queue = getQueue(request, index);
+      if (isAnswering(queue)) {
+        request.creditedShards =
+            Arrays.stream(request.creditedShards).filter(shard -> shard != queue.shard).toArray();
+        queue.returnCredits(request.cost);
+        startWaitingRequests(queue);
+      }
+    }
+    // A loop that forwards its commits to their homes gets no other reply from a participant.
+    for (int shard : request.shards) {
+      rpcClient.probeIfSilent(shard, CreditQueue.PERIOD_NANOS);
+    }
+  }
+
   void releaseRequest(ClientRequest request, Response response) {
+    if (request.isStalled()) {
+      stalledRequests.remove(request);
+    }
     requestCount--;
     requestBytes -= request.sizeBytes;
     Outcome outcome = response.getOutcome();
@@ -133,12 +182,43 @@ final class Admission {
       }
       activeQueues.set(index, queue.isBusy());
     }
+    if (evictionPolicy.isMemoryLow(requestCount, requestBytes)) {
+      // mutation stall-eviction: delete statement
+      evictRequests();
+    }
     if (periodEnded) {
+      stalledRequests.stream()
+          .filter(request -> request.creditedShards.length > 0)
+          .toList()
+          .forEach(this::returnCredits);
       overload.finishPeriod(finishedReadCount + finishedWriteCount, waitingCount);
       periodEndNanos = context.getNowNanos() + CreditQueue.PERIOD_NANOS;
       finishedReadCount = 0;
       finishedWriteCount = 0;
     }
+  }
+
+  private void evictRequests() {
+    List<CreditQueue> stalledQueues =
+        activeQueues.stream()
+            .mapToObj(this::getQueue)
+            .filter(
+                queue ->
+                    queue.shard != CreditQueue.ALL_SHARDS && rpcClient.isUnresponsive(queue.shard))
+            .toList();
+    List<ClientRequest> candidates = new ArrayList<>(stalledRequests);
+    stalledQueues.forEach(queue -> candidates.addAll(queue.waitingRequests));
+    Set<ClientRequest> victims = evictionPolicy.selectVictims(candidates);
+    if (victims.isEmpty()) {
+      return;
+    }
+    for (CreditQueue queue : stalledQueues) {
+      List<ClientRequest> refused =
+          queue.waitingRequests.stream().filter(victims::contains).toList();
+      queue.waitingRequests.removeIf(victims::contains);
+      refused.forEach(request -> refuseRequest(request, createRefusal(queue)));
+    }
+    victims.stream().filter(ClientRequest::isActive).forEach(evictor);
   }
 
   private void finishPeriod(CreditQueue queue, boolean isFinishing) {
@@ -163,6 +243,10 @@ final class Admission {
    * A waiting request holds no credit, so a stalled shard delays only the requests that name it.
    */
   private void advanceRequest(ClientRequest request) {
+    if (request.isLarge) {
+      // mutation stall-large-requests: delete statement
+      addSilentShards(request);
+    }
     int shardCount = request.creditedShards.length;
     // Any number of requests can pass the last credit of a dead shard, and wait in a later queue.
     for (int passedCount = 0; passedCount < request.passedQueueCount - 1; passedCount++) {
@@ -190,6 +274,16 @@ final class Admission {
       getQueue(request, index).acquireCredits(request.cost);
     }
     starter.accept(request);
+  }
+
+  /** Makes a large request wait for a silent shard in that shard's queue. */
+  private void addSilentShards(ClientRequest request) {
+    for (int shard : request.shards) {
+      if (rpcClient.isSilent(shard) && !Ints.contains(request.creditedShards, shard)) {
+        request.creditedShards = Ints.concat(request.creditedShards, new int[] {shard});
+        request.passedQueueCount = 0;
+      }
+    }
   }
 
   private void enqueueRequest(ClientRequest request, CreditQueue queue) {

@@ -50,8 +50,11 @@ final class ClientRequest {
   /** The one that has chosen shards. */
   ShardMap shardMap;
 
-  /** The distinct shards whose credits the request needs. */
-  final int[] creditedShards;
+  /** The distinct shards whose credits the request needs, or holds once it has started. */
+  int[] creditedShards;
+
+  /** Whether the request needs the credits that all shards share. */
+  final boolean isLarge;
 
   final int sizeBytes;
 
@@ -80,6 +83,7 @@ final class ClientRequest {
   private final int messageChecksum;
 
   private @Nullable LoadCharge resultCharge;
+  private boolean isStalled;
 
   ClientRequest(ProtocolContext context, Gateway gateway, RequestView request, ResponseSink sink) {
     this.context = context;
@@ -106,7 +110,8 @@ final class ClientRequest {
         (isPage ? MAX_SMALL_COST : 1)
             + sizeBytes / BYTES_PER_COST_UNIT
             + shards.length / KEYS_PER_COST_UNIT;
-    this.creditedShards = isPage || cost > MAX_SMALL_COST ? ALL_SHARDS : removeDuplicates(shards);
+    this.isLarge = isPage || cost > MAX_SMALL_COST;
+    this.creditedShards = isLarge ? ALL_SHARDS : removeDuplicates(shards);
     this.arrivalNanos = context.getNowNanos();
     this.deadlineNanos =
         context.getDeadlineNanos(
@@ -232,6 +237,22 @@ final class ClientRequest {
       resultCharge = new LoadCharge(context.environment.getMemoryBudget());
     }
     return resultCharge;
+  }
+
+  long getResultBytes() {
+    return resultCharge == null ? 0 : resultCharge.getChargedBytes();
+  }
+
+  /** Notes that a call of this started request waits for the end of an outage. */
+  void markStalled() {
+    if (!isStalled) {
+      isStalled = true;
+      gateway.stallRequest(this);
+    }
+  }
+
+  boolean isStalled() {
+    return isStalled;
   }
 
   void releaseResult() {

@@ -123,13 +123,18 @@ final class CreditQueue {
     usedCredits -= cost;
   }
 
+  /** Like releaseCredits, for a stalled request, which says nothing about the capacity. */
+  void returnCredits(int cost) {
+    usedCredits -= cost;
+  }
+
   /** Returns 0 to 1. A queue that sheds load is short only for that reason, and counts as long. */
   double getWaitShare(long waitedNanos) {
     return Double.isFinite(maxLength) ? 1 : Math.min(1, (double) waitedNanos / LONG_WAIT_NANOS);
   }
 
   /**
-   * Keeps requests that wait for another shard or for an intent from holding all credits. Unless
+   * Keeps requests that wait, but are not known to be stalled, from holding all credits. Unless
    * isFinishing, the whole cluster may be stalled, and would get all started requests at once.
    */
   void extendCredits(boolean isFinishing) {

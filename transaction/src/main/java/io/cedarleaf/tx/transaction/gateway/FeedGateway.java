@@ -163,7 +163,8 @@ final class FeedGateway {
           () -> {
             client.updateShards();
             startRequest(client);
-          });
+          },
+          client::markStalled);
     }
     if (shards.isEmpty()) {
       callback.accept(List.of());

@@ -53,7 +53,7 @@ public final class Gateway {
     this.feeds = new FeedGateway(context, rpcClient, timestampClient);
     this.tracer = new CommitTracer(context);
     this.maintenance = new MaintenanceRouter(context, rpcClient, timestampClient);
-    this.admission = new Admission(context, rpcClient, this::startRequest);
+    this.admission = new Admission(context, rpcClient, this::startRequest, this::evictRequest);
     this.bulkReads = new BulkReadGate(context, rpcClient, admission::addRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
@@ -173,6 +173,12 @@ public final class Gateway {
     admission.releaseRequest(client, message);
   }
 
+  void stallRequest(ClientRequest client) {
+    context.countEvent(Event.REQUEST_STALLED);
+    admission.stallRequest(client);
+    client.sink.onStalled();
+  }
+
   void sendResponse(ResponseSink sink, ClientResponse response) {
     response.setBatchDelayMicros(context.environment.getBatchDelayMicros());
     response.setIsolated(timestampClient.isIsolated());
@@ -217,6 +223,19 @@ public final class Gateway {
       context.countEvent(Event.REQUEST_TIMED_OUT);
       client.finish(createTimeout(client));
     }
+  }
+
+  /** Ends a stalled request before its deadline. */
+  private void evictRequest(ClientRequest client) {
+    String cause =
+        "other requests needed this one's memory while it was waiting for a shard that does not answer"
+            + context.describeDataLoss();
+    client.finish(
+        switch (client.type) {
+          case COMMIT -> createUnknown(cause);
+          case STAGE -> createStageInDoubt(cause);
+          default -> Messages.createRefusal(RefusalCode.UNAVAILABLE, cause);
+        });
   }
 
   private Response createTimeout(ClientRequest client) {
@@ -286,8 +305,12 @@ public final class Gateway {
     }
 
     @Override
-    protected void onMoved() {
+    protected void onStalled() {
+      client.markStalled();
+    }
 
+    @Override
+    protected void onMoved() {
       hasMoved = true;
       client.updateShards();
       rpcClient.startCall(client.shardMap, client.shards[0], this);

@@ -106,7 +106,8 @@ record MaintenanceRouter(
           () -> {
             client.updateShards();
             callShards(client);
-          });
+          },
+          client::markStalled);
     }
   }
 

@@ -75,6 +75,15 @@ final class ReadSender {
     }
 
     @Override
+    protected void onStalled() {
+      for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
+        if (equal.owner.isActiveAt(read.snapshot)) {
+          equal.owner.client.markStalled();
+        }
+      }
+    }
+
+    @Override
     protected void onMoved() {
       for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
         if (equal.owner.isActiveAt(read.snapshot)) {

@@ -17,11 +17,13 @@ import io.cedarleaf.tx.transaction.proto.WriteNotice;
 import io.cedarleaf.tx.transaction.rpc.ShardRpcClient;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +64,9 @@ final class WatchTable {
     /** null until the first poll is answered. */
     @Nullable WriteNotice position;
 
-    int readCount;
+    /** The watches whose reads are in progress and have not stalled. */
+    final Set<Watch> runningWatches = new HashSet<>();
+
     long pollDeadlineNanos;
 
     ShardWatches(int shard) {
@@ -80,7 +84,8 @@ final class WatchTable {
           call::build,
           () -> equals(watchesByShard.get(shard)),
           this::receiveNotice,
-          this::moveWatches);
+          this::moveWatches,
+          () -> {});
     }
 
     void moveWatches() {
@@ -133,11 +138,13 @@ final class WatchTable {
 
     /** A write before the first position is in no notice, so the snapshot must follow it. */
     void startReads() {
-      while (position != null && readCount < MAX_READS_PER_SHARD && !dueWatches.isEmpty()) {
+      while (position != null
+          && runningWatches.size() < MAX_READS_PER_SHARD
+          && !dueWatches.isEmpty()) {
         Watch watch = dueWatches.removeFirst();
         watch.isOutdated = false;
         watch.isReading = true;
-        readCount++;
+        runningWatches.add(watch);
         submitRead(watch);
       }
     }
@@ -145,15 +152,24 @@ final class WatchTable {
     void submitRead(Watch watch) {
       gateway.submit(
           readView.wrap(watch.request),
-          response -> {
-            Response decoded = response.decode();
-            context.deferTask(() -> finishRead(watch, decoded));
+          new ResponseSink() {
+            @Override
+            public void acceptResponse(ClientResponse response) {
+              Response decoded = response.decode();
+              context.deferTask(() -> finishRead(watch, decoded));
+            }
+
+            @Override
+            public void onStalled() {
+              // mutation stall-watch-slot: delete statement
+              runningWatches.remove(watch);
+            }
           });
     }
 
     void finishRead(Watch watch, Response response) {
       if (!activeWatches.contains(watch) || !watch.isEmptyResponse(response)) {
-        readCount--;
+        runningWatches.remove(watch);
         finishWatch(watch, response);
         return;
       }
@@ -164,7 +180,7 @@ final class WatchTable {
         submitRead(watch);
         return;
       }
-      readCount--;
+      runningWatches.remove(watch);
       watch.isReading = false;
       if (watch.emptyResponse == null) {
         activeWatches.remove(watch);

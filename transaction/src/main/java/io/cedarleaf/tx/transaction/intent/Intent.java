@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.storage.runtime.MemoryReservation;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.runtime.CongestionDetector;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
+import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +119,14 @@ public final class Intent extends Claim implements Proposer {
   /** Returns whether this intent has outlasted a failover of its home. */
   public boolean hasExceededMaxAge(ProtocolContext context) {
     return context.hasPassed(createdNanos + STUCK_AGE_NANOS);
+  }
+
+  /** Returns whether this intent is old for another reason than the congestion of its home. */
+  public boolean isStalled(Leadership leadership) {
+    return !isHomeIntent
+        && hasExceededMaxAge(leadership.context)
+        && (leadership.rpcClient.isUnresponsive(homeShard)
+            || leadership.rpcClient.getLoad(homeShard) < CongestionDetector.HIGH_LOAD);
   }
 
   /** Returns whether a key of this intent has another claim, which suggests that it is hot. */

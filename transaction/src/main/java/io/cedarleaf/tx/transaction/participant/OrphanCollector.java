@@ -70,7 +70,8 @@ final class OrphanCollector {
                 Call.newBuilder().setFindOrphanedIntents(ids)::build,
                 () -> leadership.isActive() && roundNumber == askedRoundNumber,
                 this::dropOrphanedIntents,
-                /* moveCallback= */ () -> {}));
+                /* moveCallback= */ () -> {},
+                /* stallCallback= */ () -> {}));
   }
 
   private void dropOrphanedIntents(Reply reply) {

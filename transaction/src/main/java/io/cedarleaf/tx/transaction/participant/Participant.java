@@ -64,6 +64,9 @@ public final class Participant {
     @Nullable Validation validation;
     boolean passed;
 
+    /** Whether the latest send of the call has got a stall notice. */
+    boolean isStalled;
+
     RemoteValidation(ValidationRequest request, Responder responder) {
       this.idHigh = request.idHigh;
       this.idLow = request.idLow;
@@ -141,6 +144,14 @@ public final class Participant {
       sendFailure(Reply.newBuilder().setResponse(refusal));
     }
 
+    @Override
+    public void onStalled() {
+      if (!isStalled) {
+        isStalled = true;
+        responder.sendStallNotice();
+      }
+    }
+
     /** A deposed leader may know neither the expected version nor the staged step. */
     private void sendFailure(Reply.Builder reply) {
       leadership.confirmLeadership(
@@ -165,6 +176,7 @@ public final class Participant {
       int order = request.compareAttempt(running.attemptTerm, running.attemptSequence);
       if (order <= 0) {
         running.responder = order == 0 ? responder : running.responder;
+        running.isStalled = false;
         return;
       }
       running.cancel();

@@ -54,7 +54,7 @@ public final class Validation implements Waiter {
   private static final int MAX_REUSED_KEY_COUNT = 64;
   private static final int MAX_REUSED_STEP_BYTES = 16 << 10;
 
-  /** Receives one call, unless the validation is cancelled first. */
+  /** Receives one result, unless the validation is cancelled first. */
   public interface Listener {
     /** Must turn effects into an intent before it returns, or discard them. */
     void onPassed(EffectList effects);
@@ -68,6 +68,11 @@ public final class Validation implements Waiter {
 
     /** The transaction stays undecided. */
     void onRefused(Response refusal);
+
+    /**
+     * Precedes the result, any number of times, while the validation waits for a stalled intent.
+     */
+    void onStalled();
   }
 
   private final Validator validator;
@@ -582,8 +587,7 @@ public final class Validation implements Waiter {
         // Its home may be down for long, and adds to the key must continue meanwhile.
         releaseClaim();
         validator.settler.settleForWriter(intent, isOlderThan(intent));
-        intent.addWaiter(this);
-        awaitedIntent = intent;
+        waitForHome(intent);
         return;
       }
     }
@@ -599,6 +603,15 @@ public final class Validation implements Waiter {
     }
     // The youngest is likely to be released last, so a queue of writers wakes one at a time.
     youngest.addWaiter(this);
+  }
+
+  private void waitForHome(Intent intent) {
+    intent.addWaiter(this);
+    awaitedIntent = intent;
+    // mutation stall-blocked-validations: replace condition with `false`
+    if (intent.isStalled(leadership)) {
+      requireNonNull(listener).onStalled();
+    }
   }
 
   private void ensureClaim() {
@@ -649,8 +662,7 @@ public final class Validation implements Waiter {
       }
     }
     if (awaited != null) {
-      awaited.addWaiter(this);
-      awaitedIntent = awaited;
+      waitForHome(awaited);
     }
     return awaited != null;
   }

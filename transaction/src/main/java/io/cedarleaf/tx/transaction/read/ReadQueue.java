@@ -6,6 +6,7 @@ import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.Settler;
 import io.cedarleaf.tx.transaction.intent.Waiter;
+import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,11 @@ final class ReadQueue implements Waiter {
       new PriorityQueue<>(Comparator.comparingLong(SnapshotRead::getSnapshot));
   private long highestSnapshot;
   private boolean changed;
+
+  /** Whether all reads have sent a stall notice, except those in newReads. */
+  private boolean isStalled;
+
+  private final List<SnapshotRead> newReads = new ArrayList<>();
 
   /** Includes every intent that blocks a read at collectedSnapshot. */
   private final List<Intent> blockers = new ArrayList<>();
@@ -57,6 +63,9 @@ final class ReadQueue implements Waiter {
 
   void addRead(SnapshotRead read) {
     reads.add(read);
+    if (isStalled) {
+      newReads.add(read);
+    }
     highestSnapshot = Math.max(highestSnapshot, read.getSnapshot());
     changed = true;
   }
@@ -91,6 +100,16 @@ final class ReadQueue implements Waiter {
     while (!reads.isEmpty() && canRemove(reads.element())) {
       reads.remove().removeBlocker();
     }
+  }
+
+  /** Must follow releaseReads. */
+  void sendStallNotices(Leadership leadership) {
+    boolean wasStalled = isStalled;
+    isStalled = awaitedIntent != null && awaitedIntent.isStalled(leadership);
+    if (isStalled) {
+      (wasStalled ? newReads : reads).forEach(SnapshotRead::sendStallNotice);
+    }
+    newReads.clear();
   }
 
   private void awaitIntents() {

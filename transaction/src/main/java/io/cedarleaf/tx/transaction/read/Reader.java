@@ -75,7 +75,11 @@ public final class Reader {
 
   public void finishTurn() {
     if (!queues.isEmpty()) {
-      queues.values().forEach(ReadQueue::releaseReads);
+      for (ReadQueue queue : queues.values()) {
+        queue.releaseReads();
+        // mutation stall-blocked-reads: delete statement
+        queue.sendStallNotices(leadership);
+      }
       leadership.requestTurnEnd();
     }
   }

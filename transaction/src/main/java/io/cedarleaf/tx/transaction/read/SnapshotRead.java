@@ -35,6 +35,7 @@ abstract class SnapshotRead implements TimestampWaiter {
   private int blockerCount;
 
   private boolean finished;
+  private boolean isStalled;
 
   SnapshotRead(Reader reader, long requestedSnapshot, int timeoutMillis, Responder responder) {
     this.reader = reader;
@@ -170,6 +171,13 @@ abstract class SnapshotRead implements TimestampWaiter {
     for (int index = 0; index < deletions.size(); index++) {
       // mutation range-claim-blocks-read: delete statement
       waitIfBlocked(deletions.get(index).firstKey());
+    }
+  }
+
+  final void sendStallNotice() {
+    if (!isStalled && isActive()) {
+      isStalled = true;
+      responder.sendStallNotice();
     }
   }
 

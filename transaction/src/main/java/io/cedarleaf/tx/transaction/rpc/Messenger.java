@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.transaction.rpc;
 
+import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
@@ -22,6 +24,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Messenger {
   /** The caller's loop index in the header of a reply. */
   static final int NO_LOOP = -1;
+
+  private static final Reply STALL_NOTICE =
+      Reply.newBuilder().setStalled(Empty.getDefaultInstance()).build();
 
   final CallFence fence = new CallFence();
   public final CallReservations callReservations;
@@ -156,10 +161,22 @@ public final class Messenger {
     header.splitCount(splitCount);
   }
 
+  void sendStallNotice(Responder responder) {
+    // A node of release 0.8.0 would take the notice for the reply.
+    // mutation stall-notice-gate: replace condition with `true`
+    if (context.map.getVersions().getActive() >= ClusterVersionNumbers.VERSION_2) {
+      sendMessage(responder, STALL_NOTICE);
+    }
+  }
+
   void sendReply(Responder responder, Reply reply) {
+    callReservations.releaseCall(responder);
+    sendMessage(responder, reply);
+  }
+
+  private void sendMessage(Responder responder, Reply reply) {
     if (responder.nodeId() == environment.getNodeId()
         && responder.loopIndex() == environment.getLoopIndex()) {
-      callReservations.releaseCall(responder);
       context.deferTask(
           () -> {
             writeReplyHeader(localHeader, responder, MessageType.REPLY);
@@ -167,13 +184,18 @@ public final class Messenger {
           });
     } else {
       MutableDirectBuffer buffer =
-          reserveReply(responder, MessageType.REPLY, reply.getSerializedSize());
+          reserveMessage(responder, MessageType.REPLY, reply.getSerializedSize());
       ProtoBuffers.writeMessage(reply, buffer, TransactionMessage.BODY_OFFSET);
     }
   }
 
   MutableDirectBuffer reserveReply(Responder responder, MessageType type, int bodyLength) {
     callReservations.releaseCall(responder);
+    return reserveMessage(responder, type, bodyLength);
+  }
+
+  private MutableDirectBuffer reserveMessage(
+      Responder responder, MessageType type, int bodyLength) {
     int length = TransactionMessage.BODY_OFFSET + bodyLength;
     MutableDirectBuffer buffer =
         environment.reserveMessage(

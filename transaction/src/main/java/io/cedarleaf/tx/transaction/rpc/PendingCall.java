@@ -27,6 +27,7 @@ public abstract class PendingCall {
   int sentBytes;
   int timeoutCount;
   boolean inDoubt;
+  boolean isStalled;
 
   /** Whether the shard was chosen for a slot, when it had splitCount. */
   boolean followsSlots;
@@ -54,6 +55,12 @@ public abstract class PendingCall {
   protected void onMoved() {
     throw new VerifyException("a call for slots has no handler for their move");
   }
+
+  /**
+   * Called at most once before the reply, if that has to wait for the end of an outage: the shard
+   * is silent, or its leader has sent a stall notice.
+   */
+  protected void onStalled() {}
 
   /** Returns the memory that is reserved for a holder which waits for this call. */
   protected long getHeldBytes() {

@@ -60,6 +60,11 @@ public record Responder(
     messenger.sendCommitted(this, commitTimestamp, hotSlot);
   }
 
+  /** Invokes the caller's {@link PendingCall#onStalled}. The call stays open. */
+  public void sendStallNotice() {
+    messenger.sendStallNotice(this);
+  }
+
   public void sendDone() {
     sendReply(Reply.newBuilder().setDone(Empty.getDefaultInstance()));
   }

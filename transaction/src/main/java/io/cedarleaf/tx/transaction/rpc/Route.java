@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.rpc;
 
+import io.cedarleaf.tx.transaction.runtime.CongestionDetector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class Route {
   /** Longer than a failover. */
   private static final long MIN_OUTAGE_NANOS = 2_000_000_000;
+
+  private static final long MIN_STALL_NANOS = 500_000_000;
 
   final int shard;
   final int group;
@@ -69,6 +72,12 @@ final class Route {
 
   boolean isUnresponsive() {
     return getSilenceNanos() >= MIN_OUTAGE_NANOS;
+  }
+
+  /** A congested leader may be silent for longer without having failed. */
+  boolean isStalled() {
+    return getSilenceNanos()
+        >= (load < CongestionDetector.HIGH_LOAD ? MIN_STALL_NANOS : MIN_OUTAGE_NANOS);
   }
 
   /** Returns for how long calls have been pending without any reply. */

@@ -55,12 +55,15 @@ public final class ShardRpcClient {
     private final BooleanSupplier isActive;
     private final Consumer<Reply> callback;
     private final @Nullable Runnable moveCallback;
+    private final Runnable stallCallback;
 
     ProtobufCall(
         Supplier<Call> call,
         BooleanSupplier isActive,
         Consumer<Reply> callback,
-        @Nullable Runnable moveCallback) {
+        @Nullable Runnable moveCallback,
+        Runnable stallCallback) {
+      this.stallCallback = stallCallback;
       this.moveCallback = moveCallback;
       this.call = call;
       this.isActive = isActive;
@@ -85,6 +88,11 @@ public final class ShardRpcClient {
     @Override
     protected void onMoved() {
       requireNonNull(moveCallback).run();
+    }
+
+    @Override
+    protected void onStalled() {
+      stallCallback.run();
     }
   }
 
@@ -268,12 +276,14 @@ public final class ShardRpcClient {
 
   /** Sends call until a leader replies or isActive turns false. */
   public void call(int shard, Call call, BooleanSupplier isActive, Consumer<Reply> callback) {
-    startCall(shard, new ProtobufCall(() -> call, isActive, callback, /* moveCallback= */ null));
+    startCall(
+        shard,
+        new ProtobufCall(() -> call, isActive, callback, /* moveCallback= */ null, () -> {}));
   }
 
   /**
    * Like call, for a shard that shardMap has chosen. call is evaluated for each send. moveCallback
-   * is {@link PendingCall#onMoved}.
+   * is {@link PendingCall#onMoved}, and stallCallback is {@link PendingCall#onStalled}.
    */
   public void callSlots(
       ShardMap shardMap,
@@ -281,8 +291,10 @@ public final class ShardRpcClient {
       Supplier<Call> call,
       BooleanSupplier isActive,
       Consumer<Reply> callback,
-      Runnable moveCallback) {
-    startCall(shardMap, shard, new ProtobufCall(call, isActive, callback, moveCallback));
+      Runnable moveCallback,
+      Runnable stallCallback) {
+    startCall(
+        shardMap, shard, new ProtobufCall(call, isActive, callback, moveCallback, stallCallback));
   }
 
   /** Sends pending, which must not be pending already, until a leader replies. */
@@ -304,6 +316,7 @@ public final class ShardRpcClient {
     pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos();
     pending.timeoutCount = 0;
     pending.inDoubt = false;
+    pending.isStalled = false;
     assignCallId(pending);
     route.addCall(pending);
     activeShards.set(shard);
@@ -311,6 +324,22 @@ public final class ShardRpcClient {
       context.deferTask(() -> followSplit(route, pending));
     } else if (route.serving) {
       sendCall(route, pending);
+    }
+    // After an idle period, the silence of earlier calls says nothing about the shard.
+    if (route.callCount > 1 && route.isStalled()) {
+      markStalled(pending);
+    }
+  }
+
+  private void markStalled(PendingCall pending) {
+    if (!pending.isStalled) {
+      pending.isStalled = true;
+      context.deferTask(
+          () -> {
+            if (pending.isStalled && pending.isPending() && pending.isActive()) {
+              pending.onStalled();
+            }
+          });
     }
   }
 
@@ -355,6 +384,13 @@ public final class ShardRpcClient {
     }
     if (reply.getReply().hasSplitCount()) {
       learnSplit(route.shard, reply.getReply().getSplitCount());
+      return;
+    }
+    if (reply.getReply().hasStalled()) {
+      PendingCall stalledCall = callsById.get(callId);
+      if (stalledCall != null) {
+        markStalled(stalledCall);
+      }
       return;
     }
     PendingCall pending = callsById.remove(callId);
@@ -497,6 +533,9 @@ public final class ShardRpcClient {
       if (!pending.isActive()) {
         cancelCall(pending);
         continue;
+      }
+      if (route.isStalled()) {
+        markStalled(pending);
       }
       long waitNanos = nowNanos - pending.sentNanos;
       overdueNanos = Math.max(overdueNanos, nowNanos - pending.dueNanos);

@@ -63,6 +63,7 @@ public enum Event {
   MALFORMED_RECORD_DROPPED,
   ALTERED_REQUEST_REFUSED,
   OVERLOADED,
+  REQUEST_STALLED,
   REQUEST_TIMED_OUT;
 
   private final String metricName;

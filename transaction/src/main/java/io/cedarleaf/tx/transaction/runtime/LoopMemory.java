@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.runtime;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.storage.runtime.MemoryReservation;
+import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 
 /**
@@ -19,6 +20,7 @@ public final class LoopMemory {
   private long maxHeadLoadBytes;
   private long refusalCount;
   private long contentionEndNanos;
+  private boolean isBudgetLow;
 
   LoopMemory(Environment environment) {
     this.environment = environment;
@@ -28,9 +30,14 @@ public final class LoopMemory {
     contentionEndNanos = environment.getNowNanos();
   }
 
-  /** Returns whether this node has recently refused a holder, which may still need room. */
+  /** Returns whether under half of the clients' share was free at the last tick. */
+  public boolean isBudgetLow() {
+    return isBudgetLow;
+  }
+
+  /** Returns whether this node may soon refuse a holder, or has recently refused one. */
   public boolean isContended() {
-    return environment.getNowNanos() - contentionEndNanos < 0;
+    return isBudgetLow || environment.getNowNanos() - contentionEndNanos < 0;
   }
 
   /** sizeBytes is the estimated memory of head loads that begin, or negative as they end. */
@@ -45,7 +52,9 @@ public final class LoopMemory {
   public void tick() {
     headLoadReservation.forceResize(headLoadBytes);
     maxHeadLoadBytes = headLoadBytes + headLoadReservation.getFreeBytes();
-    long newRefusalCount = environment.getMemoryBudget().getHeapRefusalCount();
+    NodeMemoryBudget budget = environment.getMemoryBudget();
+    isBudgetLow = budget.getFreeBytes() < budget.getLimitBytes() / 2;
+    long newRefusalCount = budget.getHeapRefusalCount();
     if (newRefusalCount != refusalCount) {
       refusalCount = newRefusalCount;
       contentionEndNanos = environment.getNowNanos() + CONTENTION_NANOS;

@@ -2,12 +2,14 @@ package io.cedarleaf.tx.api;
 
 import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.Supplier;
 
 /**
  * The stored form of a put's value is the plain value or an envelope: MAGIC, the plain size in four
@@ -38,7 +40,14 @@ public final class ValueEnvelope {
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final Supplier<Boolean> HAS_CODEC = Suppliers.memoize(ZstdCodec::tryLoadLibrary);
+
   private ValueEnvelope() {}
+
+  /** Returns whether this process can compress and decompress values. The first call is slow. */
+  public static boolean hasCodec() {
+    return HAS_CODEC.get();
+  }
 
   public static boolean isEnvelope(byte[] array, int offset, int length) {
     return length >= HEADER_BYTES && (long) LONG_VIEW.get(array, offset) == MAGIC;
@@ -125,7 +134,10 @@ public final class ValueEnvelope {
   /** Returns a stored form, which is compressed if that saves an eighth. */
   public static ByteString compressValue(ByteString plain) {
     int size = plain.size();
-    if (size < MIN_COMPRESSED_BYTES || size > MAX_COMPRESSED_BYTES || looksRandom(plain)) {
+    if (size < MIN_COMPRESSED_BYTES
+        || size > MAX_COMPRESSED_BYTES
+        || looksRandom(plain)
+        || !hasCodec()) {
       return escapeValue(plain);
     }
     try (ZstdCodec codec = ZstdCodec.acquireCodec()) {

@@ -6,6 +6,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Deque;
@@ -31,6 +32,16 @@ final class ZstdCodec implements AutoCloseable {
       ByteBuffer.allocateDirect((int) Zstd.compressBound(MAX_PLAIN_BYTES));
 
   private ZstdCodec() {}
+
+  /** Loads the native library, which needs a directory that permits writing and execution. */
+  static boolean tryLoadLibrary() {
+    try {
+      Native.load();
+      return true;
+    } catch (LinkageError error) {
+      return false;
+    }
+  }
 
   static ZstdCodec acquireCodec() {
     ZstdCodec idle = IDLE_CODECS.pollFirst();

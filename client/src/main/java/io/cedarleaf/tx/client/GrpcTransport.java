@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.MessageValues;
 import io.cedarleaf.tx.api.RootCauses;
+import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
@@ -88,6 +89,9 @@ final class GrpcTransport implements Transport {
 
   private final Map<String, NodeStream> connections = new LinkedHashMap<>();
 
+  /** Without it, the nodes send and get plain values. */
+  private final boolean hasCodec = ValueEnvelope.hasCodec();
+
   private long totalQueuedBytes;
 
   /** The answer of the node of the newest connection. A node before 0.8.0 gives none. */
@@ -167,7 +171,9 @@ final class GrpcTransport implements Transport {
       connections.put(endpoint, connection);
       var headers = new Metadata();
       headers.put(UPLOAD_PROGRESS, "true");
-      headers.put(ENVELOPES, "true");
+      if (hasCodec) {
+        headers.put(ENVELOPES, "true");
+      }
       if (transferClusterId == null) {
         headers.put(MAX_RESULT_BYTES, Integer.toString(MAX_MAIN_RESULT_BYTES));
       } else {
@@ -254,7 +260,7 @@ final class GrpcTransport implements Transport {
 
     @Override
     public void onHeaders(Metadata headers) {
-      receivesEnvelopes = headers.containsKey(ENVELOPES);
+      receivesEnvelopes = hasCodec && headers.containsKey(ENVELOPES);
       acceptsEnvelopes = receivesEnvelopes;
     }
 

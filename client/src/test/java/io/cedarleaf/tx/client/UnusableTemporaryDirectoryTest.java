@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,9 +76,6 @@ class UnusableTemporaryDirectoryTest {
     }
 
     String output = Files.readString(log);
-    KnownBug.expectFailure(
-        "H315",
-        "ExceptionInInitializerError: Cannot unpack libzstd",
-        () -> assertThat(process.exitValue()).as("%s", output).isZero());
+    assertThat(process.exitValue()).as("%s", output).isZero();
   }
 }

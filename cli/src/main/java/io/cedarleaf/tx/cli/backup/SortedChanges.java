@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompressionType;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -56,9 +57,9 @@ final class SortedChanges implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::deleteFilesAtExit);
 
   SortedChanges(ShardMap shardMap, Path parentDirectory) throws IOException {
-    RocksDB.loadLibrary();
     this.shardMap = shardMap;
     directory = Files.createTempDirectory(parentDirectory, "cedartx-changes-");
+    loadLibrary(directory);
     options =
         new Options()
             .setCreateIfMissing(true)
@@ -74,6 +75,19 @@ final class SortedChanges implements AutoCloseable {
       throw createError(exception);
     }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Extracts RocksDB's native library to directory, or else to java.io.tmpdir. */
+  private static void loadLibrary(Path directory) throws IOException {
+    Path libraryDirectory = Files.createTempDirectory(directory, "library-").toAbsolutePath();
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
+    } catch (UnsatisfiedLinkError error) {
+      // The file system of directory may forbid execution.
+      RocksDB.loadLibrary();
+    } finally {
+      MoreFiles.deleteRecursively(libraryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   /** Adds the outcome of transaction, and its changes in the partitions that filter accepts. */

@@ -6,12 +6,15 @@ import static io.cedarleaf.tx.api.Versions.ANY;
 import static io.cedarleaf.tx.api.Versions.ofTimestamp;
 
 import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import org.junit.jupiter.api.Test;
 
 /** A staged condition whose expected version is the commit timestamp of a deletion. */
 class StagedDeleteVersionTest extends Scenario {
   @Test
+  @DetectsMutation(
+      name = "condition-deletion-registration",
+      rule = "A staged condition on a deletion's version retains its tombstone.")
   void staysCheckableUntilTransactionEnds() {
     commit(HOME, put(KEY, OLD, ANY));
     long deleteTimestamp = commit(HOME, delete(KEY, ANY));
@@ -22,6 +25,15 @@ class StagedDeleteVersionTest extends Scenario {
 
     PendingResponse write = startCommit(id, reference);
 
-    KnownBug.expectFailure("P306", "ABORT_REASON_SNAPSHOT_EXPIRED", write::awaitCommit);
+    write.awaitCommit();
+  }
+
+  @Test
+  void stagesAConditionOnAnOldValueThatADeletingTransactionWrote() {
+    commit(HOME, put(OTHER_KEY, OLD, ANY));
+    long version = commit(HOME, put(KEY, OLD, ANY), delete(OTHER_KEY, ANY));
+    cluster.advanceMillis(60_000);
+
+    startCommit(id, stage(0, put(KEY, NEW, ofTimestamp(version)))).awaitCommit();
   }
 }

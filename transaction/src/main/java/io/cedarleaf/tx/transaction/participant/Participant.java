@@ -23,6 +23,7 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidatedReplyEncoder;
@@ -358,14 +359,28 @@ public final class Participant {
     }
     orphans.recordStaging(id);
     for (Stage stage : stages.subList(0, stages.size() - 1)) {
-      leadership.proposals.propose(Command.newBuilder().setStage(stage), Proposer.NONE);
+      leadership.proposals.propose(
+          Command.newBuilder().setStage(registerDeletion(stage)), Proposer.NONE);
     }
     leadership.proposals.propose(
-        Command.newBuilder().setStage(stages.getLast()),
+        Command.newBuilder().setStage(registerDeletion(stages.getLast())),
         _ -> {
           reservation.release();
           sendReply.run();
         });
+  }
+
+  /**
+   * A condition on the version of a deletion needs that tombstone. Such a version may also be that
+   * of an old value, so one below the horizon is no reason for a refusal, and registers nothing.
+   */
+  private static Stage registerDeletion(Stage stage) {
+    long version = stage.getStep().getStep().getExpectedVersion().getTimestamp();
+    // mutation condition-deletion-registration: replace condition with `false`
+    if (version > 1 && Timestamps.mayBeDeletion(version)) {
+      return stage.toBuilder().setConditionSnapshot(version - 1).build();
+    }
+    return stage;
   }
 
   private boolean hasStagedIntent(Stage stage) {

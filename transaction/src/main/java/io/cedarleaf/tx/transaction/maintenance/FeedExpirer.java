@@ -10,10 +10,11 @@ import io.cedarleaf.tx.transaction.state.Leadership;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's decisions on the expiry of change feeds. */
 public final class FeedExpirer {
-  /** Timestamps jump after a downtime of the cluster, during which no consumer could advance. */
+  /** The time to catch up after an outage of any shard, during which no consumer could advance. */
   private static final long GRACE_MILLIS = 30_000;
 
   private final Leadership leadership;
@@ -22,6 +23,9 @@ public final class FeedExpirer {
 
   /** For each feed above its maximum lag, when it expires. */
   private Map<String, Long> expiryNanosByName = Map.of();
+
+  /** Null unless a feed is above its maximum lag. */
+  private @Nullable ShardSurvey survey;
 
   /** The creations and deletions that are proposed, and not applied yet. */
   private int pendingChangeCount;
@@ -54,6 +58,10 @@ public final class FeedExpirer {
 
   /** Expires the feeds that hold the horizon for too long, or on a disk that has no room for it. */
   public void expireFeeds(long oracleTimestamp) {
+    // mutation feed-grace-after-outage: replace condition with `false`
+    if (survey != null && survey.hasFoundOutage()) {
+      expiryNanosByName = Map.of();
+    }
     Map<String, Long> deadlines = new HashMap<>();
     for (FeedRecord feed : table.listActiveFeeds()) {
       int maxLagSeconds = feed.getOptions().getMaxLagSeconds();
@@ -67,7 +75,10 @@ public final class FeedExpirer {
             expiryNanosByName.getOrDefault(name, leadership.context.getDeadlineNanos(GRACE_MILLIS));
         deadlines.put(name, deadlineNanos);
         // mutation feed-max-lag: replace condition with `false`
-        if (leadership.context.hasPassed(deadlineNanos)) {
+        if (leadership.context.hasPassed(deadlineNanos)
+            && survey != null
+            && survey.isComplete()
+            && !survey.isActiveOnRelay(feed)) {
           proposeExpiry(feed, "its lag exceeded max_lag_seconds=" + maxLagSeconds);
         }
       }
@@ -78,8 +89,18 @@ public final class FeedExpirer {
       }
     }
     expiryNanosByName = deadlines;
+    updateSurvey();
     // mutation feed-expiry-all-shards: delete statement
     expirySender.sendExpiries(oracleTimestamp);
+  }
+
+  private void updateSurvey() {
+    if (!expiryNanosByName.isEmpty()) {
+      survey = survey == null || survey.isComplete() ? new ShardSurvey(leadership) : survey;
+    } else if (survey != null) {
+      survey.cancel();
+      survey = null;
+    }
   }
 
   private void proposeExpiry(FeedRecord feed, String reason) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * See journal/feed-limits.md.
  */
 final class FeedExpirySender {
-  private static final int RELAY_SHARD = 0;
+  static final int RELAY_SHARD = 0;
   private static final int CALL_TIMEOUT_MILLIS = 5_000;
 
   /** A delayed creation can give a shard the feed after that shard's reply. */
@@ -74,11 +74,15 @@ final class FeedExpirySender {
     leadership.confirmLeadership(() -> callTargets(oracleTimestamp));
   }
 
-  private List<Integer> listTargets() {
+  /** Returns all other shards for the relay shard, and only that one for any other. */
+  static List<Integer> listPeerShards(Leadership leadership) {
     return leadership.context.shardMap.listShardsOfSlots(1, 0).stream()
         .filter(shard -> (shard == RELAY_SHARD) != (leadership.shard == RELAY_SHARD))
-        .filter(shard -> !finishedShards.get(shard))
         .toList();
+  }
+
+  private List<Integer> listTargets() {
+    return listPeerShards(leadership).stream().filter(shard -> !finishedShards.get(shard)).toList();
   }
 
   private void callTargets(long oracleTimestamp) {

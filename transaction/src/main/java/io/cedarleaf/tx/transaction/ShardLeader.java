@@ -366,7 +366,7 @@ final class ShardLeader {
       coordinator.tick();
       resolver.tick();
       validator.settler.tick();
-      validator.reruns.tick();
+      validator.tick();
       reader.tick();
       leadership.recentWrites.tick();
       validator.keys.tick();

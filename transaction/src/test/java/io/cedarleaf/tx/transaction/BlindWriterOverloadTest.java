@@ -8,7 +8,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
-import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,6 +19,9 @@ class BlindWriterOverloadTest extends Scenario {
   private static final int REPLICATION_MILLIS = 100;
 
   @Test
+  @DetectsMutation(
+      name = "queue-timeout-refusal",
+      rule = "A writer that cannot get its turn in time is refused.")
   void refusesExcessWritesInsteadOfAbortingThem() {
     TestNode gateway = cluster.addGateway(OPTIONS);
     participant.holdCommits();
@@ -38,9 +41,8 @@ class BlindWriterOverloadTest extends Scenario {
         outcomes.stream()
             .filter(outcome -> outcome.getReason() == AbortReason.ABORT_REASON_UNAVAILABLE)
             .count();
-    KnownBug.expectFailure(
-        "P405",
-        "aborts as UNAVAILABLE",
-        () -> assertThat(abortCount).as("aborts as UNAVAILABLE").isLessThan(WRITE_COUNT / 20));
+    assertThat(abortCount).as("aborts as UNAVAILABLE").isLessThan(WRITE_COUNT / 20);
+    assertThat(writes)
+        .anyMatch(write -> write.awaitResponse().getRefusal().getContendedKey().equals(KEY));
   }
 }

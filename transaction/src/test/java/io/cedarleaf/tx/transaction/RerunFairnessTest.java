@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ class RerunFairnessTest extends Scenario {
   private static final Version STALE = ofTimestamp(1);
 
   @ParameterizedTest
-  @ValueSource(ints = {120, 1_500})
+  @ValueSource(ints = {120, 1_500, 2_500})
   void slowClientUpdatesValueBesideFastOne(int delayMillis) {
     assertThat(updateSlowly(delayMillis, /* isRivalBlind= */ false)).isTrue();
   }
@@ -38,7 +39,7 @@ class RerunFairnessTest extends Scenario {
 
   @Test
   void clientSlowerThanLongestReservationUpdatesValue() {
-    boolean hasCommitted = updateSlowly(2_500, /* isRivalBlind= */ false);
+    boolean hasCommitted = updateSlowly(5_500, /* isRivalBlind= */ false);
 
     KnownBug.expectFailure(
         "H8",
@@ -60,6 +61,25 @@ class RerunFairnessTest extends Scenario {
     cluster.advanceMillis(120);
 
     assertThat(younger.isDone()).isTrue();
+    younger.awaitCommit();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rerun-long-turn-yields",
+      rule = "A reservation above 2 s ends before another writer times out.")
+  void longestReservationEndsBeforeAnotherWriterTimesOut() {
+    Version version = ofTimestamp(commit(HOME, put(KEY, OLD, ABSENT)));
+    startRerun(1, put(KEY, NEW, STALE)).awaitConflict();
+    cluster.advanceMillis(3_000);
+    commit(HOME, put(KEY, OLD, ANY));
+    startRerun(1, put(KEY, NEW, version)).awaitConflict();
+
+    PendingResponse younger =
+        submit(createCommit(createId(HOME), put(KEY, NEW, ANY)).setTimeoutMillis(1_000));
+    cluster.advanceMillis(300);
+
+    assertThat(younger.isDone()).isFalse();
     younger.awaitCommit();
   }
 

@@ -46,6 +46,9 @@ final class KeySteps {
   private long oldestSnapshot;
   private boolean hasTrim;
 
+  /** The key's version when the validation began to wait. */
+  private long waitStartVersion;
+
   /** Created when it is first needed, after the last step. */
   private @Nullable LogTrim trim;
 
@@ -104,6 +107,20 @@ final class KeySteps {
   /** Returns whether another write of the key can make these steps conflict. */
   boolean hasCondition() {
     return hasCondition;
+  }
+
+  void startWait() {
+    waitStartVersion = key.version;
+  }
+
+  /**
+   * Returns whether others have written the key one after another since startWait, and more wait.
+   */
+  boolean isContended() {
+    // One use is this validation's, and one that of the write in progress.
+    return key.version > waitStartVersion
+        && key.getUseCount() > 2
+        && getRequiredAccess() == Access.EXCLUSIVE;
   }
 
   Access getAccess() {

@@ -41,8 +41,11 @@ public final class RerunQueue {
   /** How long younger writers wait for a rerun that may never come. */
   private static final long RESERVATION_MILLIS = 50;
 
-  /** The longest reservation of a value, for a client that has shown that it needs that time. */
-  private static final long MAX_RESERVATION_MILLIS = 2_000;
+  /** The longest reservation of a value that ignores the timeouts of the other writers. */
+  private static final long MAX_FIRM_RESERVATION_MILLIS = 2_000;
+
+  /** The longest for a client that has shown that it needs it: half of the default timeout. */
+  private static final long MAX_RESERVATION_MILLIS = 5_000;
 
   private static final int MAX_MISSED_TURN_COUNT = 2_048;
 
@@ -106,6 +109,7 @@ public final class RerunQueue {
 
     long reportNanos;
     long reservationDeadlineNanos;
+    boolean isLongTurn;
     boolean waiting;
 
     /** The priority of the youngest rerun so far. An older one may always return. */
@@ -161,6 +165,7 @@ public final class RerunQueue {
       meanTurnNanos += (turnNanos - meanTurnNanos) / MEAN_SAMPLE_COUNT;
       turnStartNanos = nowNanos;
       Rerun rerun = reruns.remove();
+      isLongTurn = rerun.reservationMillis() > MAX_FIRM_RESERVATION_MILLIS;
       reservation = new Reservation(rerun.priority(), ++reservationCount);
       claims.addKeyUse(reservation, key, Access.EXCLUSIVE);
       reservationDeadlineNanos = leadership.context.getDeadlineNanos(rerun.reservationMillis());
@@ -274,9 +279,20 @@ public final class RerunQueue {
       return RESERVATION_MILLIS;
     }
     long delayMillis = NANOSECONDS.toMillis(leadership.context.getNowNanos() - reportNanos);
+    if (delayMillis <= MAX_FIRM_RESERVATION_MILLIS) {
+      return Math.clamp(2 * delayMillis, RESERVATION_MILLIS, MAX_FIRM_RESERVATION_MILLIS);
+    }
     return delayMillis > MAX_RESERVATION_MILLIS
         ? RESERVATION_MILLIS
-        : Math.clamp(2 * delayMillis, RESERVATION_MILLIS, MAX_RESERVATION_MILLIS);
+        : Math.min(2 * delayMillis, MAX_RESERVATION_MILLIS);
+  }
+
+  /** Ends a reservation of key that is longer than MAX_FIRM_RESERVATION_MILLIS. */
+  void endLongTurn(KeyState key) {
+    KeyQueue queue = queues.get(key);
+    if (queue != null && queue.reservation != null && queue.isLongTurn) {
+      queue.expireReservation(queue.reservation);
+    }
   }
 
   /** Returns the number of the newest reservation on this shard. */
@@ -294,19 +310,23 @@ public final class RerunQueue {
       return null;
     }
     if (queue.refusal == null) {
-      Key decoded = key.key.decodeKey();
-      String message =
-          "updates of %s arrive faster than it can commit them one after another; use a counter or a log, or spread them over more keys"
-              .formatted(Messages.formatKey(decoded));
-      Refusal.Builder refusal =
-          Refusal.newBuilder()
-              .setCode(RefusalCode.OVERLOADED)
-              .setMessage(message)
-              .setContendedKey(decoded);
-      queue.refusal = Response.newBuilder().setRefusal(refusal).build();
+      queue.refusal = createRefusal(key);
     }
     leadership.context.countEvent(Event.OVERLOADED);
     return queue.refusal;
+  }
+
+  static Response createRefusal(KeyState key) {
+    Key decoded = key.key.decodeKey();
+    String message =
+        "updates of %s arrive faster than it can commit them one after another; use a counter or a log, or spread them over more keys"
+            .formatted(Messages.formatKey(decoded));
+    Refusal.Builder refusal =
+        Refusal.newBuilder()
+            .setCode(RefusalCode.OVERLOADED)
+            .setMessage(message)
+            .setContendedKey(decoded);
+    return Response.newBuilder().setRefusal(refusal).build();
   }
 
   private static long getWaitMillis(ValidationRequest request) {
@@ -321,7 +341,7 @@ public final class RerunQueue {
     }
   }
 
-  public void tick() {
+  void tick() {
     ProtocolContext context = leadership.context;
     for (KeyQueue queue : queues.values()) {
       if (queue.reservation != null && context.hasPassed(queue.reservationDeadlineNanos)) {

@@ -51,6 +51,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Validation implements Waiter {
   private static final int MAX_REPORTED_CONFLICTS = 16;
+
+  /** A validation leaves a key's queue when only this, or a quarter of its timeout, remains. */
+  private static final int MIN_REMAINING_MILLIS = 1_000;
+
   private static final int MAX_REUSED_KEY_COUNT = 64;
   private static final int MAX_REUSED_STEP_BYTES = 16 << 10;
 
@@ -105,6 +109,9 @@ public final class Validation implements Waiter {
   private int pendingLoadCount;
   private boolean finished;
 
+  /** Whether this is one of the validator's queuedValidations. */
+  private boolean isQueued;
+
   /** For the large staged steps of a home on another node, while this validation waits. */
   private @Nullable MemoryReservation stagedReservation;
 
@@ -153,6 +160,27 @@ public final class Validation implements Waiter {
                     "other requests needed the commit's memory while it was waiting on shard %d for an intent whose home, shard %d, does not answer"
                         .formatted(leadership.shard, intent.homeShard))
                 .build());
+  }
+
+  /** Keeps a wait for other writers from lasting until the deadline, which would be an abort. */
+  void checkQueueTimeout() {
+    int remainingMillis = leadership.context.getRemainingMillis(deadlineNanos);
+    int marginMillis = Math.min(MIN_REMAINING_MILLIS, request.timeoutMillis / 4);
+    if (!isActive() || remainingMillis > 2 * marginMillis) {
+      return;
+    }
+    for (KeySteps steps : keys.subList(0, keyCount)) {
+      // mutation rerun-long-turn-yields: delete statement
+      validator.reruns.endLongTurn(steps.key);
+      // mutation queue-timeout-refusal: replace condition with `false`
+      if (remainingMillis <= marginMillis && claim != null && steps.isContended()) {
+        leadership.context.countEvent(Event.OVERLOADED);
+        Response refusal = RerunQueue.createRefusal(steps.key);
+        finishValidation();
+        takeListener().onRefused(refusal);
+        return;
+      }
+    }
   }
 
   /** Returns whether the listener has been called, after which this object may start again. */
@@ -575,6 +603,11 @@ public final class Validation implements Waiter {
    */
   private void waitForBlockers() {
     leadership.context.countEvent(Event.VALIDATION_BLOCKED);
+    if (!isQueued) {
+      isQueued = true;
+      validator.queuedValidations.add(this);
+      keys.subList(0, keyCount).forEach(KeySteps::startWait);
+    }
     lastReservationNumber = Math.min(lastReservationNumber, validator.reruns.getReservationCount());
     if (blockingReservation != null) {
       // Any number of turns may follow, so no other writer may wait for this validation meanwhile.
@@ -608,6 +641,7 @@ public final class Validation implements Waiter {
   private void waitForHome(Intent intent) {
     intent.addWaiter(this);
     awaitedIntent = intent;
+    leaveQueue();
     // mutation stall-blocked-validations: replace condition with `false`
     if (intent.isStalled(leadership)) {
       requireNonNull(listener).onStalled();
@@ -775,6 +809,13 @@ public final class Validation implements Waiter {
     return true;
   }
 
+  private void leaveQueue() {
+    if (isQueued) {
+      isQueued = false;
+      validator.queuedValidations.remove(this);
+    }
+  }
+
   private void releaseClaim() {
     if (claim != null) {
       validator.claims.releaseClaim(claim);
@@ -788,6 +829,7 @@ public final class Validation implements Waiter {
       return;
     }
     finished = true;
+    leaveQueue();
     if (stagedReservation != null) {
       stagedReservation.release();
       stagedReservation = null;

@@ -5,6 +5,9 @@ import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.intent.RangeExpander;
 import io.cedarleaf.tx.transaction.intent.Settler;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a leader that validations work on. */
@@ -17,6 +20,9 @@ public final class Validator {
   public final RerunQueue reruns;
   public final ValidationScratch scratch;
 
+  /** The validations that have waited for another claim, and have not finished. */
+  final Set<Validation> queuedValidations = new LinkedHashSet<>();
+
   /** A validation that ended within its call, so that nothing else refers to it. */
   private @Nullable Validation freeValidation;
 
@@ -28,6 +34,13 @@ public final class Validator {
     this.expander = new RangeExpander(leadership, keys);
     this.settler = new Settler(leadership, claims);
     this.reruns = new RerunQueue(leadership, keys, claims);
+  }
+
+  public void tick() {
+    reruns.tick();
+    if (!queuedValidations.isEmpty()) {
+      List.copyOf(queuedValidations).forEach(Validation::checkQueueTimeout);
+    }
   }
 
   /**

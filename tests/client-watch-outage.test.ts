@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { CedartxClient } from "../clients/typescript/src/index.js";
-import { expectFailure } from "./known-bug.js";
 import { enableVirtualTime } from "./virtual-time.js";
 
 const OUTAGE_START_MILLIS = 1000;
@@ -44,7 +43,5 @@ test("watches that are resent after an outage return empty pages", async (contex
   assert.equal(results.length, WATCH_COUNT);
   assert.ok(Math.max(...sendMillis) >= OUTAGE_END_MILLIS, "no watch was resent after the outage");
   const failures = results.filter((result) => result !== "page");
-  expectFailure(context, "H313", /UNAVAILABLE/, () => {
-    assert.equal(failures.length, 0, `${failures.length} watches failed: ${failures[0]}`);
-  });
+  assert.equal(failures.length, 0, `${failures.length} watches failed: ${failures[0]}`);
 });

@@ -5,6 +5,7 @@ import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
 import { type Endpoint, type HttpReply, type Send, UPLOAD_ID_HEADER } from "./endpoint.js";
 import { convertToUnknownOutcome, RefusalError, UnknownOutcomeError } from "./errors.js";
 import { formatBody } from "./request-body.js";
+import { type Permit, RequestLimiter } from "./request-limiter.js";
 import type { Router } from "./router.js";
 
 const INITIAL_BACKOFF_MILLIS = 25;
@@ -40,6 +41,8 @@ export interface Request {
   stagesSteps?: boolean;
   /** Likewise, for the change of a feed. */
   changesFeed?: boolean;
+  /** The reply may outlast the timeout while it arrives, since no page divides a transaction. */
+  readsFeed?: boolean;
   /** The wait_millis in body, which precede the timeout. */
   waitMillis?: number;
 }
@@ -58,7 +61,7 @@ export class Dispatcher {
   readonly #router: Router;
   readonly #binding: ClusterBinding;
   readonly #options: DispatcherOptions;
-  #outstandingCount = 0;
+  readonly #limiter: RequestLimiter;
   #resendBudget = MAX_RESEND_BUDGET;
   /** The size of the large bodies of all unanswered sends, which share the link. */
   #uploadBytes = 0;
@@ -67,6 +70,7 @@ export class Dispatcher {
     this.#router = router;
     this.#binding = binding;
     this.#options = options;
+    this.#limiter = new RequestLimiter(options.maxOutstandingRequests);
   }
 
   get timeoutMillis(): number {
@@ -75,34 +79,29 @@ export class Dispatcher {
 
   /** Returns the reply's JSON, or throws RefusalError or UnknownOutcomeError. */
   async executeRequest<Reply>(request: Request): Promise<Reply> {
-    const { maxOutstandingRequests } = this.#options;
-    if (this.#outstandingCount >= maxOutstandingRequests) {
-      throw new RefusalError(
-        "OVERLOADED",
-        `the client is at maxOutstandingRequests=${maxOutstandingRequests}`,
-      );
-    }
-    this.#outstandingCount++;
+    const permit = this.#limiter.acquirePermit(Number(request.waitMillis) > 0);
     try {
-      const answer = await this.#sendUntilAnswered(request);
+      const answer = await this.#sendUntilAnswered(request, permit);
+      this.#limiter.recordAnswer(permit);
       this.#resendBudget = Math.min(
         MAX_RESEND_BUDGET,
         this.#resendBudget + RESEND_BUDGET_PER_COMPLETION,
       );
       return answer as Reply;
     } finally {
-      this.#outstandingCount--;
+      this.#limiter.releasePermit(permit);
     }
   }
 
-  async #sendUntilAnswered(request: Request): Promise<object> {
+  async #sendUntilAnswered(request: Request, permit: Permit): Promise<object> {
     const { timeoutMillis } = this.#options;
     // A node refuses an invalid wait_millis at once.
     const waitMillis = Math.min(
       Math.max(Number(request.waitMillis) || 0, 0),
       MAX_SERVER_TIMEOUT_MILLIS,
     );
-    const deadlineMillis = performance.now() + waitMillis + timeoutMillis;
+    const { startMillis } = permit;
+    const deadlineMillis = startMillis + waitMillis + timeoutMillis;
     const marginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 5);
     // Serialized once: every send must carry the same steps, even if the caller changes its objects.
     let body = request.body && formatBody(request.body);
@@ -114,9 +113,27 @@ export class Dispatcher {
       let result: SendResult;
       try {
         endpoint = await this.#waitForEndpoint(request, endpoint, deadlineMillis - marginMillis);
-        result = endpoint
-          ? await this.#sendOnce(endpoint, request, body, deadlineMillis, marginMillis)
-          : { refusal: this.#createUnavailableError(), inDoubt: false };
+        // The wait for an endpoint, like that for an earlier send, counts toward wait_millis.
+        if (
+          waitMillis > 0 &&
+          (retryCount > 0 || performance.now() - startMillis >= AVAILABILITY_POLL_MILLIS)
+        )
+          body = formatBody({
+            ...request.body,
+            wait_millis: Math.floor(this.#getRemainingWaitMillis(deadlineMillis)),
+          });
+        permit.controller = new AbortController();
+        result =
+          endpoint && !permit.eviction
+            ? await this.#sendOnce(
+                endpoint,
+                request,
+                permit.controller,
+                body,
+                deadlineMillis,
+                marginMillis,
+              )
+            : { refusal: this.#createUnavailableError(), inDoubt: false };
       } catch (error) {
         // The endpoints can turn out to mix clusters after an unanswered send.
         throw inDoubtId !== undefined && error instanceof RefusalError
@@ -125,7 +142,7 @@ export class Dispatcher {
       }
       if ("answer" in result) return result.answer;
 
-      const { refusal } = result;
+      const refusal = permit.eviction ?? result.refusal;
       if (result.inDoubt) inDoubtId = request.decidedId;
       let retryable = result.inDoubt || refusal.code === "UNAVAILABLE";
       if (refusal.code === "OVERLOADED") {
@@ -143,18 +160,17 @@ export class Dispatcher {
       }
       const delayMillis = drawDelayMillis(INITIAL_BACKOFF_MILLIS, retryCount);
       // A send that has no time to be answered would only turn a refusal into an unknown outcome.
-      if (!retryable || performance.now() + delayMillis + marginMillis >= deadlineMillis) {
+      if (
+        !retryable ||
+        permit.eviction ||
+        performance.now() + delayMillis + marginMillis >= deadlineMillis
+      ) {
         // A RefusalError would state that this call changed nothing. The next call gets one.
         if (inDoubtId !== undefined && refusal.code === "EXPIRED")
           throw new UnknownOutcomeError(inDoubtId, refusal);
         throw inDoubtId === undefined ? refusal : convertToUnknownOutcome(inDoubtId, refusal);
       }
       await sleep(delayMillis);
-      if (waitMillis > 0)
-        body = formatBody({
-          ...request.body,
-          wait_millis: Math.floor(this.#getRemainingWaitMillis(deadlineMillis)),
-        });
     }
   }
 
@@ -214,6 +230,7 @@ export class Dispatcher {
   async #sendOnce(
     endpoint: Endpoint,
     request: Request,
+    controller: AbortController,
     body: string | undefined,
     deadlineMillis: number,
     marginMillis: number,
@@ -226,10 +243,13 @@ export class Dispatcher {
     );
     const query = new URLSearchParams({ ...request.query, timeout_millis: String(serverMillis) });
     const headers = this.#createHeaders();
-    const controller = new AbortController();
-    const deadlineTimer = setTimeout(() => {
-      controller.abort();
-    }, remainingMillis);
+    const abortAtDeadline = () => {
+      const progressMillis = (request.readsFeed ? send.progressMillis : undefined) ?? -Infinity;
+      const delayMillis = progressMillis + resendDelayMillis - performance.now();
+      if (delayMillis > 0) deadlineTimer = setTimeout(abortAtDeadline, delayMillis);
+      else controller.abort();
+    };
+    let deadlineTimer = setTimeout(abortAtDeadline, remainingMillis);
     const bodyBytes = Buffer.byteLength(body ?? "");
     const largeBodyBytes = bodyBytes >= MIN_LARGE_BODY_BYTES ? bodyBytes : 0;
     this.#uploadBytes += largeBodyBytes;

@@ -14,8 +14,8 @@ const MAX_QUEUE_MILLIS = 300;
 const MAX_BUFFER_BYTES = Math.min(128 << 20, getHeapStatistics().heap_size_limit / 16);
 
 /**
- * Chooses size_bytes for the reads of one consumer, and how many of them run at once. A page must
- * arrive within the request's timeout, or its resends never end.
+ * Chooses size_bytes for the reads of one consumer, and how many of them run at once. A page should
+ * arrive within the request's timeout.
  */
 export class FeedPageSizer {
   readonly #requestedBytes: number;
@@ -33,13 +33,13 @@ export class FeedPageSizer {
 
   /** Records a read without max_timestamp. */
   recordPage(elapsedMillis: number): void {
-    this.#raiseSize(DEFAULT_PAGE_BYTES, elapsedMillis);
+    this.#adjustSize(DEFAULT_PAGE_BYTES, elapsedMillis);
   }
 
   /** Records a read with max_timestamp. Fast ones double the bytes in flight per round trip. */
   recordInterval(page: FeedPage, elapsedMillis: number): void {
     const previousBytes = this.sizeBytes;
-    this.#raiseSize(MAX_PAGE_BYTES, elapsedMillis);
+    this.#adjustSize(MAX_PAGE_BYTES, elapsedMillis);
     this.#minElapsedMillis = Math.min(this.#minElapsedMillis, elapsedMillis);
     const maxMillis = Math.min(this.#maxGrowthMillis, this.#minElapsedMillis + MAX_QUEUE_MILLIS);
     if (elapsedMillis > maxMillis) this.readCount = Math.max(1, this.readCount - 1);
@@ -57,7 +57,11 @@ export class FeedPageSizer {
     this.readCount = Math.max(1, Math.floor(this.readCount / SHRINK_DIVISOR));
   }
 
-  #raiseSize(maxBytes: number, elapsedMillis: number): void {
+  #adjustSize(maxBytes: number, elapsedMillis: number): void {
+    if (elapsedMillis > TIMEOUT_DIVISOR * this.#maxGrowthMillis) {
+      this.recordFailure();
+      return;
+    }
     this.sizeBytes = Math.min(
       elapsedMillis <= this.#maxGrowthMillis ? 2 * this.sizeBytes : this.sizeBytes,
       this.#requestedBytes || maxBytes,

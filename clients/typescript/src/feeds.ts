@@ -123,7 +123,7 @@ export class FeedClient {
         method: "POST",
         path: `/v1/feeds/${encodeURIComponent(name)}/${action}`,
         body: normalizeOptions(body),
-        ...(action !== "read" && { decidedId: name, changesFeed: true }),
+        ...(action === "read" ? { readsFeed: true } : { decidedId: name, changesFeed: true }),
       });
     } catch (error) {
       if (!(error instanceof UnknownOutcomeError && error.cause instanceof RefusalError))

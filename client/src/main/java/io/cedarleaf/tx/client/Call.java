@@ -20,11 +20,18 @@ final class Call {
   /** One HTTP/2 frame. A node can report the progress of no smaller upload. */
   private static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
 
+  /**
+   * Bounds extendDeadline, since the progress may be that of other calls. It is enough for 80 MiB
+   * at 0.4 Mbit/s.
+   */
+  private static final long MAX_DOWNLOAD_NANOS = 1_800_000_000_000L;
+
   final ByteString serializedRequest;
   final boolean decidesOutcome;
   final boolean stagesSteps;
   final boolean changesFeed;
   final boolean readsKeys;
+  private final boolean readsFeed;
 
   /** The connection for further sends. */
   Connection.Kind connectionKind;
@@ -33,11 +40,11 @@ final class Call {
   final int slot;
 
   final CompletableFuture<Response> future = new CompletableFuture<>();
-  final long deadlineNanos;
+  long deadlineNanos;
   final long timeoutNanos;
 
   /** When the wait_millis of a watch end. For any other call, its start. */
-  private final long waitEndNanos;
+  final long waitEndNanos;
 
   /** BODY_NOT_SET unless the call is a watch. */
   private final Request.BodyCase watchType;
@@ -80,6 +87,7 @@ final class Call {
     changesFeed =
         request.hasCreateFeed() || request.hasDeleteFeed() || request.hasAcknowledgeFeed();
     readsKeys = request.hasRead();
+    readsFeed = request.hasReadFeed();
     connectionKind = chooseConnectionKind(request, serializedRequest.size());
     transferNanos = serializedRequest.size() * TRANSFER_NANOS_PER_BYTE;
     slot = Router.getSlot(request);
@@ -92,6 +100,17 @@ final class Call {
     watchType = waitMillis == 0 ? Request.BodyCase.BODY_NOT_SET : request.getBodyCase();
     waitEndNanos = nowNanos + waitMillis * 1_000_000L;
     deadlineNanos = waitEndNanos + timeoutNanos;
+  }
+
+  /**
+   * Lets a feed's page arrive while its bytes do, since no smaller page has a large transaction.
+   */
+  void extendDeadline() {
+    if (readsFeed && inFlight && requireNonNull(connection).progressNanos > sentNanos) {
+      long pauseEndNanos = connection.progressNanos + getLossTimeoutNanos();
+      deadlineNanos =
+          Math.max(deadlineNanos, Math.min(pauseEndNanos, sentNanos + MAX_DOWNLOAD_NANOS));
+    }
   }
 
   boolean isWatch() {

@@ -18,6 +18,7 @@ import io.cedarleaf.tx.api.wire.RequestView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ final class Dispatcher {
 
   private static final int MAX_OVERLOAD_RETRY_COUNT = 2;
   private static final int MAX_CALLS_PER_TASK = 1_024;
+  private static final int MAX_EVICTIONS_PER_TICK = 4_096;
 
   final HotSlots hotSlots;
 
@@ -347,14 +349,44 @@ final class Dispatcher {
     router.resetSearch();
     checkCalls(
         detector.hasCallsOnSuspectedConnection() ? calls.values() : timers.findDueCalls(nowNanos));
+    // mutation client-eviction: delete statement
+    evictCalls();
     outbox.flush();
     scheduleTick();
+  }
+
+  /** Ends the oldest calls that wait for an outage, so that they leave room for other requests. */
+  private void evictCalls() {
+    if (!limiter.needsEviction(nowNanos)) {
+      return;
+    }
+    Iterator<Call> oldestCalls =
+        calls.values().stream()
+            .filter(call -> !call.isWatch())
+            .takeWhile(limiter::isOvertaken)
+            .limit(MAX_EVICTIONS_PER_TICK)
+            .toList()
+            .iterator();
+    while (oldestCalls.hasNext() && limiter.needsEviction(nowNanos)) {
+      Call call = oldestCalls.next();
+      call.abandonSend();
+      completeCall(
+          call,
+          Responses.createRefusal(
+              RefusalCode.UNAVAILABLE,
+              "no answer within %d ms, and later requests needed the room within maxOutstandingRequests or maxOutstandingBytes"
+                  .formatted((nowNanos - call.waitEndNanos) / 1_000_000)));
+    }
   }
 
   /** Ends those of checkedCalls that are at their deadline, and sends those that are due. */
   private void checkCalls(Collection<Call> checkedCalls) {
     var expiredCalls = new ArrayList<Call>();
     for (Call call : checkedCalls) {
+      if (nowNanos >= call.deadlineNanos) {
+        // mutation feed-slow-download: delete statement
+        call.extendDeadline();
+      }
       if (nowNanos >= call.deadlineNanos) {
         expiredCalls.add(call);
       } else if (call.inFlight) {
@@ -476,7 +508,7 @@ final class Dispatcher {
         response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN;
     if (!unknown && !response.hasRefusal() && !response.getResultWithheld()) {
       router.recordServed(call, node, response.hasLeaderHint());
-      limiter.recordCompletion();
+      limiter.recordCompletion(call, nowNanos);
       OverloadWindow window = requireNonNull(call.firstNode).getWindow(call);
       window.recordServed(window.callCount - 1);
       completeCall(call, response);

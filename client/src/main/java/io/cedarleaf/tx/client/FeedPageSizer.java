@@ -7,8 +7,8 @@ import io.cedarleaf.tx.api.proto.FeedPage;
 import java.time.Duration;
 
 /**
- * Chooses size_bytes for the reads of one consumer, and how many of them run at once. A page must
- * arrive within the request's timeout, or its resends never end. One thread at a time.
+ * Chooses size_bytes for the reads of one consumer, and how many of them run at once. A page should
+ * arrive within the request's timeout. One thread at a time.
  */
 final class FeedPageSizer {
   private static final int MIN_PAGE_BYTES = 16 << 10;
@@ -59,14 +59,14 @@ final class FeedPageSizer {
 
   /** Records that a read without max_timestamp has returned page after elapsedNanos. */
   void recordPage(FeedPage page, long elapsedNanos) {
-    raiseSize(
+    adjustSize(
         isBusy(page) ? Limits.MAX_FEED_PAGE_BYTES : Limits.DEFAULT_FEED_PAGE_BYTES, elapsedNanos);
   }
 
   /** Records a read with max_timestamp. Fast ones double the bytes in flight per round trip. */
   void recordInterval(FeedPage page, long elapsedNanos) {
     int previousBytes = sizeBytes;
-    raiseSize(Limits.MAX_FEED_PAGE_BYTES, elapsedNanos);
+    adjustSize(Limits.MAX_FEED_PAGE_BYTES, elapsedNanos);
     minElapsedNanos = Math.min(minElapsedNanos, elapsedNanos);
     if (elapsedNanos > Math.min(maxGrowthNanos, minElapsedNanos + MAX_QUEUE_NANOS)) {
       readCount = Math.max(1, readCount - 1);
@@ -87,7 +87,11 @@ final class FeedPageSizer {
     readCount = 1;
   }
 
-  private void raiseSize(int maxBytes, long elapsedNanos) {
+  private void adjustSize(int maxBytes, long elapsedNanos) {
+    if (elapsedNanos > TIMEOUT_DIVISOR * maxGrowthNanos) {
+      recordFailure();
+      return;
+    }
     sizeBytes =
         Math.min(
             elapsedNanos <= maxGrowthNanos ? 2 * sizeBytes : sizeBytes,

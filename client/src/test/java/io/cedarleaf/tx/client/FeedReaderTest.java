@@ -60,6 +60,31 @@ class FeedReaderTest {
     assertThat(readPageBytes(reader)).isGreaterThanOrEqualTo(Limits.MAX_FEED_PAGE_BYTES);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60, true", "20, false"})
+  @DetectsMutation(
+      name = "feed-slow-download",
+      rule = "A feed's page may outlast the timeout while its bytes arrive.")
+  void pageOutlastsTheTimeoutOnlyWhileItArrives(int progressSeconds, boolean isDelivered) {
+    cluster.handler = request -> null;
+    CompletableFuture<FeedPage> page = openReader(0).readPage();
+    cluster.advanceMillis(100);
+    FakeCluster.Send send = cluster.sends.get(0);
+
+    for (int count = 0; count < 600; count++) {
+      if (count < 10 * progressSeconds) {
+        cluster.downloads.listener.onProgress(send.endpoint());
+      }
+      cluster.advanceMillis(100);
+    }
+    cluster.respond(
+        send, Response.newBuilder().setFeedPage(FeedPage.newBuilder().setPosition("next")).build());
+    cluster.advanceMillis(100);
+
+    assertThat(page.isCompletedExceptionally()).isEqualTo(!isDelivered);
+    assertThat(page).isDone();
+  }
+
   private FeedClient.FeedReader openReader(int requestedBytes) {
     var request = ReadFeedRequest.newBuilder().setName("feed").setSizeBytes(requestedBytes);
     return client.getFeeds().openReader(request.build(), /* acknowledges= */ false);

@@ -39,7 +39,7 @@ The decoder now copies each value, because a view retained the other parts' valu
 
 A fixed size is wrong for some link: 4 MiB need 3.4 Mbit/s within the default timeout, and the 1 MiB of release 0.8.0 need 0.8 Mbit/s. So a return to 1 MiB would only have moved the limit. A reader now asks for a quarter after a failure, and for twice as much after a page that took at most a third of the timeout. A slow page never lowers the size, since a congested node delays each page by the same time, whatever its size.
 
-One transaction is never divided, so one that outlasts the timeout still stops a consumer.
+One transaction is never divided, so a page [may outlast the timeout](bugs/H422-large-pages-stall-slow-consumer.md) while it arrives.
 
 For the backup, an end timestamp in the read would have needed a new field, and a round trip for each part and file. It keeps the rest of the page instead, but only up to the durable timestamp: a return to old disks can remove later commits without expiring the feed.
 

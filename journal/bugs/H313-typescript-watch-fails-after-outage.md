@@ -1,4 +1,4 @@
-# H313: TypeScript watches fail after an outage has ended (open)
+# H313: TypeScript watches fail after an outage has ended
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,8 @@
 
 **Cause.** By reading, `Dispatcher.#sendUntilAnswered` computes `wait_millis` before it waits for an endpoint, so the node waits beyond the client's deadline. The Java client computes it at each send.
 
-**Open.** No fix was tried. **Test.** `tests/client-watch-outage.test.ts`, an expected failure. In virtual time, 200 of 300 watches fail too.
+**Fix.** The client computes `wait_millis` after it has an endpoint, for the first send too if that had to wait.
+
+**Test.** `tests/client-watch-outage.test.ts` was the expected failure, with 200 of 300 watches failing in virtual time.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# H315: Java clients and `restore` need a usable temporary directory (open)
+# H315: Java clients and `restore` need a usable temporary directory
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,8 @@
 
 **Cause.** By reading, zstd and RocksDB extract their native libraries there. `Dispatcher` lets zstd's error escape, `GrpcTransport` requests compressed values without a check that it can decode them, and `SortedChanges` loads RocksDB without `NativeLibraries`.
 
-**Open.** No fix was tried. **Test.** `UnusableTemporaryDirectoryTest`, an expected failure. It shows the put, not the read or `restore`.
+**Fix.** Compression is an optimization, so a client that cannot load zstd asks for plain values and sends plain ones. `restore` extracts RocksDB below `--temporary-directory`, and uses `java.io.tmpdir` only if that copy cannot be executed.
+
+**Test.** `UnusableTemporaryDirectoryTest` was the expected failure. It shows the put. Only the tester's script shows the read and `restore`.
+
+**Cost.** A client loads zstd when it is created, not at its first large value. Without zstd, the nodes compress and decompress for it.

@@ -1,4 +1,4 @@
-# H318: Scans that wait for a dead shard fail those of healthy shards (open)
+# H318: Scans that wait for a dead shard fail those of healthy shards
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,8 @@
 
 **Cause.** All large requests share one `CreditQueue`, that of `ALL_SHARDS`. `Admission.isAnswering` is always true for it, so the requests for a silent shard take all its credits.
 
-**Open.** No fix was tried. **Test.** `DeadShardIsolationTest#scansOfDeadShardDelayNoScanOfHealthyShard`, an expected failure.
+**Fix.** [Stalled requests](../stalled-requests.md) return their credits, and a large request for a silent shard waits in that shard's queue, where it holds nothing. The same covers scans that wait for an intent, feed and backup pages, and large commits and stagings.
+
+**Tests.** `DeadShardIsolationTest#scansOfDeadShardDelayNoScanOfHealthyShard` was the expected failure. `#blockedScansDelayNoOtherScan`, `#requestsForDeadShardLeaveRoomForABurst` and `RequestIsolationTest` are new.
+
+**Cost.** A save pays for a few more branches, which was not measured. A large request that waits for an outage can end before its timeout once half of the node's memory budget is in use.

@@ -11,3 +11,7 @@ On a link of 2 Mbit/s, the Java reader and `feed read` got one page of a backlog
 Both testers' scripts then read their whole backlog in under 40 s, in one run each.
 
 **Tests.** `FeedReaderTest`, in virtual time, and "a feed's consumer asks for smaller pages until one arrives in time" in `client-transfer.test.ts`.
+
+**Second fix.** No smaller page helps if one transaction outlasts the timeout. In both clients, the read of a feed now continues beyond its deadline while bytes of the reply arrive, and ends after a third of the timeout without any. A page that took longer than the timeout lowers the size as a failure does, so that acknowledgments stay frequent. Doubling the timeout after each failure was rejected, since it downloads the transaction several times.
+
+`FeedReaderTest#pageOutlastsTheTimeoutOnlyWhileItArrives` and "a feed's page may outlast the timeout while it arrives" in `client-waiting.test.ts` show it. The Java client sees the progress of a connection, not of a call, so it also ends such a read after 30 minutes.

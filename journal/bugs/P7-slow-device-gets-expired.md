@@ -11,6 +11,7 @@
 | Raise the horizon only past IDs that were really purged | On a shard in use, that is the same horizon |
 | Accept an ID below the oldest purged one | Helps only a clock that is behind the cluster's whole life, and only until the first such outcome is purged |
 | A Bloom filter of purged IDs | Grows without bound, and still refuses some new IDs |
-| Clients date their IDs by the cluster's time | Helps only after the device's first answer. A save that is queued offline has its ID before that. This is the fix left to try for the later IDs |
+
+**Fixed for later IDs.** Both clients keep the latest time that a snapshot or a commit timestamp has shown, and advance it by their monotonic clock. If the local clock is over 30 s behind that, it dates new IDs. A transaction gets its ID after its reads, so only a blind write that is the client's first request, or a save that is queued offline, is left. The histories above apply to those, so no fix remains. `IdClockTest` and `tests/id-clock.test.ts` cover this. It costs one comparison for each response.
 
 **Test.** `RetentionTest.newIdOfDeviceWithSlowClockCommits`, an expected failure.

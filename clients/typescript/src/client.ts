@@ -14,7 +14,8 @@ import {
 import { FeedClient } from "./feeds.js";
 import { HotSlots } from "./hot-slots.js";
 import { createSelectingFetch } from "./address-selector.js";
-import { generateId, getHomeSlot, getSlot } from "./ids.js";
+import { IdClock } from "./id-clock.js";
+import { generateIdAt, getHomeSlot, getSlot } from "./ids.js";
 import { copyPosition } from "./entry-position.js";
 import { normalizeOptions, parseOptions } from "./options.js";
 import { resolveCursor } from "./paged-read.js";
@@ -62,6 +63,7 @@ export class CedartxClient {
   readonly #binding: ClusterBinding;
   readonly #dispatcher: Dispatcher;
   readonly #hotSlots = new HotSlots();
+  readonly #idClock = new IdClock();
   readonly #runTimeoutMillis: number;
 
   constructor(clientOptions: ClientOptions) {
@@ -202,7 +204,7 @@ export class CedartxClient {
       (step) =>
         "op" in step && step.op === "add" && this.#hotSlots.containsPartition(step.partition),
     );
-    return generateId(hotAdd ? [hotAdd] : steps);
+    return generateIdAt(this.#idClock.getEpochMillis(), hotAdd ? [hotAdd] : steps);
   }
 
   /** Commits steps at most once per id. Throws AbortedError if the transaction aborts. */
@@ -222,6 +224,7 @@ export class CedartxClient {
     if (outcome.status !== "COMMITTED") throw createOutcomeError(id, outcome);
     const { hot_slot, ...committed } = outcome as Committed & { hot_slot?: number };
     if (hot_slot !== undefined) this.#hotSlots.addSlot(hot_slot);
+    this.#idClock.recordTimestamp(committed.commit_timestamp);
     return committed;
   }
 
@@ -295,13 +298,15 @@ export class CedartxClient {
           : options.after,
       keys: keys.map(({ partition, item }) => ({ partition, item })),
     };
-    return this.#dispatcher.executeRequest({
+    const result: ReadResult = await this.#dispatcher.executeRequest({
       method: "POST",
       path: "/v1/read",
       slot: findSlot(keys[0]?.partition),
       body,
       waitMillis: body.wait_millis,
     });
+    this.#idClock.recordTimestamp(result.snapshot);
+    return result;
   }
 
   /** Returns one page of the items of partition. Only the last page can be empty. */
@@ -321,6 +326,7 @@ export class CedartxClient {
         body,
         waitMillis: body.cursor ? 0 : body.wait_millis,
       });
+      this.#idClock.recordTimestamp(page.snapshot);
       if (page.records.length > 0 || page.cursor === undefined) return page;
       body = { ...body, cursor: page.cursor };
     }

@@ -7,10 +7,14 @@ const CRC32C_POLYNOMIAL = 0x82f63b78;
 
 /** Returns a version 7 UUID whose home is the shard of the first write, which saves a round trip. */
 export function generateId(steps: readonly CommitStep[] = []): string {
+  return generateIdAt(Date.now(), steps);
+}
+
+export function generateIdAt(epochMillis: number, steps: readonly CommitStep[]): string {
   const inlineSteps = steps.filter((step) => "op" in step);
   const first = inlineSteps.find((step) => !step.op.startsWith("check")) ?? inlineSteps[0];
   const bytes = randomBytes(16);
-  bytes.writeUIntBE(Date.now(), 0, 6);
+  bytes.writeUIntBE(epochMillis, 0, 6);
   bytes.writeUInt8(0x70 | (bytes.readUInt8(6) & 0x0f), 6);
   bytes.writeUInt8(0x80 | (bytes.readUInt8(8) & 0x3f), 8);
   if (first) {

@@ -107,7 +107,7 @@ public final class CedartxClient implements AutoCloseable {
   public TransactionId generateId(String partition) {
     synchronized (environment.random()) {
       return TransactionIds.generateId(
-          partition, environment.clock().getEpochMillis(), environment.random());
+          partition, dispatcher.idClock.getEpochMillis(), environment.random());
     }
   }
 

@@ -52,6 +52,7 @@ final class Dispatcher {
   private static final int MAX_EVICTIONS_PER_TICK = 4_096;
 
   final HotSlots hotSlots;
+  final IdClock idClock;
 
   private final ClientOptions options;
   private final ClientEnvironment environment;
@@ -80,6 +81,7 @@ final class Dispatcher {
     startNanos = environment.clock().getNanoTime();
     router = new Router(options.endpoints(), this::checkNode, environment.random());
     hotSlots = new HotSlots(environment.clock());
+    idClock = new IdClock(environment.clock());
     limiter = new LoadLimiter(options);
     binding = new ClusterBinding(options);
     outbox = new Outbox(environment, () -> requireNonNull(getClusterId()));
@@ -199,6 +201,7 @@ final class Dispatcher {
     }
     boolean wasSearching = !wasServing && node.isAvailable() && router.resetSearch();
     for (Response response : responses) {
+      idClock.recordResponse(response, nowNanos);
       if (response.hasHotSlot()) {
         hotSlots.addSlot(response.getHotSlot());
       }

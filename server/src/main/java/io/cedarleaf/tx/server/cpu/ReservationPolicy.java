@@ -11,7 +11,12 @@ import java.util.List;
  * to the same ones, and a busy process would starve the threads of the idle class.
  */
 final class ReservationPolicy {
-  static final int BACKOFF_SAMPLE_COUNT = 120;
+  /**
+   * A burst of load contends a core briefly, so only repeated contention gets the longest backoff.
+   */
+  static final int MIN_BACKOFF_SAMPLE_COUNT = 4;
+
+  static final int MAX_BACKOFF_SAMPLE_COUNT = 120;
   private static final int MIN_PERMITTING_SAMPLE_COUNT = 2;
 
   /** A smaller cluster is often a trial in containers, which hide that they share a machine. */
@@ -27,6 +32,7 @@ final class ReservationPolicy {
   private final boolean hasDedicatedCores;
   private int permittingSampleCount;
   private int backoffSampleCount;
+  private long samplesSinceContention = Integer.MAX_VALUE;
 
   ReservationPolicy(boolean hasDedicatedCores) {
     this.hasDedicatedCores = hasDedicatedCores;
@@ -64,13 +70,18 @@ final class ReservationPolicy {
    *     core, or 0 if the loops were not pinned
    */
   boolean recordSample(CoreTimes times, boolean hasOwnMachine, double loopWaitShare) {
-    backoffSampleCount =
-        loopWaitShare > MAX_LOOP_WAIT_SHARE
-            ? BACKOFF_SAMPLE_COUNT
-            : Math.max(0, backoffSampleCount - 1);
+    samplesSinceContention++;
+    if (loopWaitShare > MAX_LOOP_WAIT_SHARE) {
+      backoffSampleCount =
+          samplesSinceContention > 2 * MAX_BACKOFF_SAMPLE_COUNT
+              ? MIN_BACKOFF_SAMPLE_COUNT
+              : Math.min(2 * backoffSampleCount, MAX_BACKOFF_SAMPLE_COUNT);
+      samplesSinceContention = 0;
+    }
+    boolean isBackingOff = samplesSinceContention < backoffSampleCount;
     boolean isPermitted =
         times.permitsPinning(hasDedicatedCores)
-            || (hasOwnMachine && backoffSampleCount == 0 && times.permitsPinningBesideOthers());
+            || (hasOwnMachine && !isBackingOff && times.permitsPinningBesideOthers());
     permittingSampleCount =
         isPermitted ? Math.min(permittingSampleCount + 1, MIN_PERMITTING_SAMPLE_COUNT) : 0;
     return permittingSampleCount == MIN_PERMITTING_SAMPLE_COUNT;

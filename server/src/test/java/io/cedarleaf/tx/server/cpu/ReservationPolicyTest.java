@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
-import io.cedarleaf.tx.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,15 +43,17 @@ class ReservationPolicyTest {
   }
 
   @Test
-  void releasesAContendedCoreAndRetriesAfterTheBackoff() {
+  void releasesAContendedCoreAndRetriesAfterADoublingBackoff() {
     recordSample(/* loopWaitShare= */ 0);
     assertThat(recordSample(/* loopWaitShare= */ 0.3)).isTrue();
 
-    assertThat(recordSample(/* loopWaitShare= */ 0.5)).isFalse();
-    for (int count = 0; count < ReservationPolicy.BACKOFF_SAMPLE_COUNT; count++) {
-      assertThat(recordSample(/* loopWaitShare= */ 0)).isFalse();
+    for (int backoffSampleCount : new int[] {4, 8, 16, 32, 64, 120, 120}) {
+      assertBackoff(backoffSampleCount);
     }
-    assertThat(recordSample(/* loopWaitShare= */ 0)).isTrue();
+    for (int count = 0; count < 2 * ReservationPolicy.MAX_BACKOFF_SAMPLE_COUNT; count++) {
+      assertThat(recordSample(/* loopWaitShare= */ 0.3)).isTrue();
+    }
+    assertBackoff(ReservationPolicy.MIN_BACKOFF_SAMPLE_COUNT);
   }
 
   @Test
@@ -61,10 +62,16 @@ class ReservationPolicyTest {
     for (int count = 0; count < 10; count++) {
       recordSample(/* loopWaitShare= */ 0.2);
     }
-    boolean isReserved = recordSample(/* loopWaitShare= */ 0.2);
 
-    KnownBug.expectFailure(
-        "P750", "isReserved", () -> assertThat(isReserved).as("isReserved").isTrue());
+    assertThat(recordSample(/* loopWaitShare= */ 0.2)).isTrue();
+  }
+
+  private void assertBackoff(int sampleCount) {
+    assertThat(recordSample(/* loopWaitShare= */ 0.5)).isFalse();
+    for (int count = 0; count < sampleCount; count++) {
+      assertThat(recordSample(/* loopWaitShare= */ 0)).isFalse();
+    }
+    assertThat(recordSample(/* loopWaitShare= */ 0)).isTrue();
   }
 
   @ParameterizedTest(name = "{0}")

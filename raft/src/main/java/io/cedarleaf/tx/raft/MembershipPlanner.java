@@ -162,7 +162,7 @@ final class MembershipPlanner {
     // !isDemotionDue(voterId)`
     // mutation raft-retire-before-admit: replace condition with `isNamed(voterId)`
     if (!isVacant(voterId)) {
-      return !isNamed(voterId) || (isDemotionDue(voterId) && checkQuorum(voterId))
+      return !isNamed(voterId) || (isDemotionDue(voterId) && checkQuorum())
           ? retireProcess(voterId)
           : null;
     }
@@ -170,20 +170,17 @@ final class MembershipPlanner {
       return admitProcess(log.getMembership(), voterId);
     }
     boolean lowersQuorum = state.getVoterIds().size() % 2 == 0;
-    return isDemotionDue(voterId) && (lowersQuorum || checkQuorum(voterId))
+    return isDemotionDue(voterId) && (lowersQuorum || checkQuorum())
         ? keepNonces(Memberships.demoteVoter(log.getMembership(), voterId))
         : null;
   }
 
   /**
-   * Returns whether the voters other than voterId can commit. If they need a disk with a reported
-   * wait, only the commit of an empty entry, which this appends, shows that. If that entry waits
-   * for a blocked disk, the absent voter's return commits it, unlike a demotion.
+   * Returns whether the responsive voters have just committed an empty entry, which this appends.
+   * If that entry waits for a blocked disk, the absent voter's return commits it, unlike a
+   * demotion.
    */
-  private boolean checkQuorum(int voterId) {
-    if (canCommitWithout(voterId)) {
-      return true;
-    }
+  private boolean checkQuorum() {
     if (quorumCheckIndex == 0) {
       quorumCheckIndex = emptyEntryAppender.getAsLong();
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -91,8 +90,7 @@ final class DemotionTest {
   @Test
   @DetectsMutation(
       name = "raft-blocked-disk-empty-entry",
-      rule =
-          "Beside a reported disk wait, a demotion begins only after an empty entry has committed.")
+      rule = "A demotion begins only after an empty entry has committed.")
   void commitsWithAVoterThatReturnsBesideABlockedDisk() {
     cluster.blockedMessages = message -> involvesNode(message, nodeC.id);
     nodeB.diskStalled = true;
@@ -118,10 +116,7 @@ final class DemotionTest {
     cluster.runTicks(200);
 
     long lastIndex = nodeA.replica.getLastIndex();
-    KnownBug.expectFailure(
-        "H79",
-        "commitIndex",
-        () -> assertThat(nodeA.replica.getCommitIndex()).as("commitIndex").isEqualTo(lastIndex));
+    assertThat(nodeA.replica.getCommitIndex()).as("commitIndex").isEqualTo(lastIndex);
   }
 
   @Test

@@ -1,6 +1,7 @@
 // For LD_PRELOAD. Blocks every sync while the file $BLOCKED_SYNCS_TRIGGER exists, and registers an
 // exit handler that never returns, so that only _exit or a fatal signal ends the process.
 // Every sync of the path to which the link $FAILED_SYNC_LINK points fails with EIO.
+// Every pwrite fails with ENOSPC while the file $FULL_DISK_TRIGGER exists.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdlib.h>
@@ -31,6 +32,15 @@ static int run_sync(long syscall_number, int descriptor) {
     return -1;
   }
   return syscall(syscall_number, descriptor);
+}
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t size_bytes, off64_t offset) {
+  const char *trigger_path = getenv("FULL_DISK_TRIGGER");
+  if (trigger_path && access(trigger_path, F_OK) == 0) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return syscall(SYS_pwrite64, descriptor, buffer, size_bytes, offset);
 }
 
 int fsync(int descriptor) { return run_sync(SYS_fsync, descriptor); }

@@ -19,6 +19,7 @@ import io.cedarleaf.tx.server.config.NodeConfig;
 import io.cedarleaf.tx.server.cpu.CoreReservation;
 import io.cedarleaf.tx.server.grpc.AdminRelay;
 import io.cedarleaf.tx.server.grpc.AdminService;
+import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.loop.context.SupersededException;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
@@ -54,6 +55,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
   private static final int HANDOVER_TIMEOUT_SECONDS = 3;
+  private static final int DECOMMISSION_POLL_SECONDS = 2;
 
   private final NodeConfig config;
   private final LoopOptions loopOptions;
@@ -141,9 +143,15 @@ public final class Node implements Closeable {
     return requireNonNull(warmUp).isCodeCompiled();
   }
 
-  /** Blocks until this node has stored a map in which it is decommissioned. */
+  /** Blocks until this node has learned that it is decommissioned. */
   public void waitForDecommission() throws InterruptedException {
-    decommissioned.await();
+    // A blocked disk never stores that map, so the loops are asked too.
+    boolean isDecommissioned = false;
+    while (!isDecommissioned) {
+      isDecommissioned =
+          decommissioned.await(DECOMMISSION_POLL_SECONDS, SECONDS)
+              || requireNonNull(loops).queryLoops(NodeLoop::isDecommissioned).join().contains(true);
+    }
   }
 
   /** Transfers every leadership to other nodes, then stops. */

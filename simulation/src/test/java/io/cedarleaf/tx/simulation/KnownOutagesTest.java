@@ -134,24 +134,6 @@ class KnownOutagesTest extends ScriptedTest {
   }
 
   @Test
-  void keepsRunningIfAnotherProgramTakesTheReserve() {
-    startCluster(3, 1);
-    SimulatedNode node = cluster.getNode(2);
-    node.setDiskFull(true);
-    var _ = execute(createAdd(0));
-    cluster.runFor(SECOND);
-
-    node.setDiskFull(false);
-    cluster.runFor(MINUTE);
-    boolean isRunning = node.isRunning();
-
-    node.start();
-    cluster.waitUntilReady();
-    KnownBug.expectFailure(
-        "H17", "node 2 is running", () -> assertThat(isRunning).as("node 2 is running").isTrue());
-  }
-
-  @Test
   void servesReadsIfEachReplicaHasAnotherDamagedRow() {
     startCluster(3, 1);
     var read = ReadRequest.newBuilder();

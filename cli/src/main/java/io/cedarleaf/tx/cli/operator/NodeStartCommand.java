@@ -32,6 +32,9 @@ final class NodeStartCommand implements Callable<Integer> {
 
   private static final int FATAL_EXIT_CODE = 70;
 
+  /** The node must end, also if its disk is full. */
+  private static volatile boolean isStopping;
+
   @Spec private CommandSpec command;
 
   @Option(
@@ -55,11 +58,12 @@ final class NodeStartCommand implements Callable<Integer> {
     try {
       Node node;
       try {
-        node = Node.start(loadConfig(), options.getWarmUpDuration(), NodeStartCommand::haltProcess);
+        node = startNode();
         node.logSlowCommits(options.getSlowCommitThreshold());
         node.reserveCores(options.hasDedicatedCores());
         startedNode.set(node);
         node.waitForDecommission();
+        isStopping = true;
         Thread.sleep(DECOMMISSION_EXIT_DELAY);
       } finally {
         // The hook would replace any other exit code with 0.
@@ -89,8 +93,22 @@ final class NodeStartCommand implements Callable<Integer> {
     return options.createConfig();
   }
 
+  private Node startNode() throws IOException, InterruptedException {
+    NodeConfig config = loadConfig();
+    FullDiskRestart.waitForSpace(config.dataDirectory());
+    try {
+      return Node.start(config, options.getWarmUpDuration(), NodeStartCommand::haltProcess);
+    } catch (IOException | RuntimeException e) {
+      if (FullDiskRestart.hasRestarted() && !isStopping) {
+        FullDiskRestart.restartIfDiskIsFull(e);
+      }
+      throw e;
+    }
+  }
+
   /** node is null during the start, which may end at any point, as it does in a crash. */
   private static void stopNode(@Nullable Node node) {
+    isStopping = true;
     try (var _ = new ShutdownDeadline(0)) {
       if (node != null) {
         node.close();
@@ -104,7 +122,7 @@ final class NodeStartCommand implements Callable<Integer> {
   }
 
   /** Skips the shutdown hook: a node in an undefined state must not send or write anything. */
-  private static void haltProcess(Throwable error) {
+  private static synchronized void haltProcess(Throwable error) {
     int exitCode = FATAL_EXIT_CODE;
     try {
       Logger logger = LoggerFactory.getLogger(NodeStartCommand.class);
@@ -112,6 +130,10 @@ final class NodeStartCommand implements Callable<Integer> {
         exitCode = SUPERSEDED_EXIT_CODE;
         logger.error("Halting the node. {}", superseded.getMessage());
       } else {
+        // mutation halt-full-disk-restart: replace condition with `false`
+        if (!isStopping) {
+          FullDiskRestart.restartIfDiskIsFull(error);
+        }
         logger.error("Halting the node after a fatal error: {}", error.toString(), error);
       }
     } finally {

@@ -9,7 +9,6 @@ import io.cedarleaf.tx.server.Node;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
@@ -34,6 +33,7 @@ import picocli.CommandLine;
 class BlockedSyncShutdownTest {
   private static final String SHUTDOWN_MESSAGE = "calling stopNode";
   private static final String TRIGGER_FILE = "block-syncs";
+  private static final String FULL_DISK_FILE = "full-disk";
   private static final String FAILED_SYNC_LINK = "failed-sync";
 
   private final List<Process> processes = new ArrayList<>();
@@ -95,6 +95,24 @@ class BlockedSyncShutdownTest {
 
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @DetectsMutation(
+      name = "halt-full-disk-restart",
+      rule = "A node resumes by itself after a write has failed for lack of space.")
+  void resumesAfterAWriteWithoutSpace(@TempDir Path volume) throws Exception {
+    Process process = startPreloadedNode(volume);
+
+    // An idle node also writes its log, to advance the horizon.
+    Files.createFile(volume.resolve(FULL_DISK_FILE));
+    waitForReadinessCode(process, 0);
+    Files.delete(volume.resolve(FULL_DISK_FILE));
+    waitForReadinessCode(process, 200);
+
+    assertThat(volume.resolve("node.log")).content().contains("The disk has no space left");
+    assertSigtermExit(process);
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void exitsAfterItsDecommissionIfSyncsBlock(@TempDir Path volume) throws Exception {
     var founders = new TestCluster(Files.createDirectory(volume.resolve("founders")), 3, 1);
     try {
@@ -109,13 +127,8 @@ class BlockedSyncShutdownTest {
               "node", "decommission", "--node=3", "--endpoints=" + founders.getEndpoint(0));
 
       assertThat(reply.text()).contains("Node 3 is decommissioned");
-      KnownBug.expectFailure(
-          "H87",
-          "hasExited",
-          () -> {
-            assertThat(process.waitFor(20, SECONDS)).as("hasExited").isTrue();
-            assertThat(process.exitValue()).isEqualTo(81);
-          });
+      assertThat(process.waitFor(60, SECONDS)).as("hasExited").isTrue();
+      assertThat(process.exitValue()).isEqualTo(81);
     } finally {
       founders.processes.kill();
     }
@@ -144,6 +157,7 @@ class BlockedSyncShutdownTest {
     builder.environment().put("LD_PRELOAD", library);
     builder.environment().put("BLOCKED_SYNCS_TRIGGER", volume.resolve(TRIGGER_FILE).toString());
     builder.environment().put("FAILED_SYNC_LINK", volume.resolve(FAILED_SYNC_LINK).toString());
+    builder.environment().put("FULL_DISK_TRIGGER", volume.resolve(FULL_DISK_FILE).toString());
     Process process = builder.redirectOutput(volume.resolve("node.log").toFile()).start();
     processes.add(process);
     waitForReadinessCode(process, 200);

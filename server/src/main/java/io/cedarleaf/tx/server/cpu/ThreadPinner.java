@@ -50,6 +50,13 @@ public final class ThreadPinner {
                 }));
   }
 
+  /** Runs task on the calling thread, with all cores of the node. No thread is pinned meanwhile. */
+  public static synchronized void runUnpinned(Runnable task) {
+    LinuxScheduler.setAffinity(LinuxScheduler.CURRENT_THREAD_ID, getNodeCores());
+    LinuxScheduler.setIdleClass(LinuxScheduler.CURRENT_THREAD_ID, /* isIdle= */ false);
+    task.run();
+  }
+
   /** The main thread is never pinned, so it keeps the cores that the operator has chosen. */
   static BitSet getNodeCores() {
     return LinuxScheduler.getAffinity(MAIN_THREAD_ID);
@@ -104,9 +111,11 @@ public final class ThreadPinner {
   }
 
   private void applyPlacement(int threadId, ThreadPlacement placement) {
-    LinuxScheduler.setAffinity(threadId, placement.cores());
-    if (canLeaveIdleClass) {
-      LinuxScheduler.setIdleClass(threadId, placement.isIdleClass());
+    synchronized (ThreadPinner.class) {
+      LinuxScheduler.setAffinity(threadId, placement.cores());
+      if (canLeaveIdleClass) {
+        LinuxScheduler.setIdleClass(threadId, placement.isIdleClass());
+      }
     }
   }
 

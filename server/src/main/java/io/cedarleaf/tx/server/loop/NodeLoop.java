@@ -376,6 +376,10 @@ public final class NodeLoop implements AutoCloseable {
     return mapAgent.countShardsAwaitingSpace();
   }
 
+  public boolean isDecommissioned() {
+    return membership.runsMapAgent() && mapAgent.isDecommissioned();
+  }
+
   public boolean isMetadataLeaderSilent() {
     return membership.runsMapAgent() && mapAgent.isLeaderSilent();
   }

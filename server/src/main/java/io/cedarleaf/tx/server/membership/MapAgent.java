@@ -85,6 +85,11 @@ public final class MapAgent {
     return storedVersion >= requiredVersion;
   }
 
+  /** Returns whether this node is decommissioned, even if it cannot store the map that says so. */
+  public boolean isDecommissioned() {
+    return map.getNodes(environment.getNodeId()).getState() == MemberState.DECOMMISSIONED;
+  }
+
   public boolean isLeaderSilent() {
     return controller == null
         && nowTick - leaderContactTick

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.blob;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import io.cedarleaf.tx.storage.kv.DamageException;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlobCatalog {
   private final LogDirectory directory;
+  private final int maxOpenFileCount;
   private final ManifestFile manifestFile;
   private final NavigableMap<Integer, BlobFile> files = new ConcurrentSkipListMap<>();
   private final AtomicInteger newestNumber = new AtomicInteger();
@@ -39,6 +41,7 @@ final class BlobCatalog {
   /** Passes to damageListener each group of rows with a blob that is missing or truncated. */
   BlobCatalog(KeyValueStore rows, Consumer<DamageException> damageListener) throws IOException {
     directory = rows.getBlobOptions().directory();
+    maxOpenFileCount = rows.getBlobOptions().maxOpenFileCount();
     manifestFile = new ManifestFile(directory);
     openFiles();
     Optional<BlobManifest> manifest = manifestFile.readManifest();
@@ -123,6 +126,14 @@ final class BlobCatalog {
     manifestFile.writeManifest(manifest.setNewestNumber(newestNumber.get()));
   }
 
+  /** Leaves a descriptor only to the newest files, which get most reads. */
+  void limitDescriptors() throws IOException {
+    for (BlobFile file : Iterables.skip(files.descendingMap().values(), maxOpenFileCount)) {
+      // mutation storage-blob-descriptors: delete statement
+      file.releaseDescriptor();
+    }
+  }
+
   void closeFiles() throws IOException {
     for (BlobFile file : files.values()) {
       file.closeFile();
@@ -132,7 +143,8 @@ final class BlobCatalog {
   /** Deletes the unsealed files and their indexes, to which no durable row refers. */
   private void openFiles() throws IOException {
     var names = new TreeSet<>(directory.listFiles());
-    for (String name : names) {
+    int openedCount = 0;
+    for (String name : names.descendingSet()) {
       if (name.endsWith(BlobFile.TEMPORARY_SUFFIX)
           || (name.endsWith(BlobFile.SUFFIX + BlobFile.INDEX_SUFFIX)
               && !names.contains(name.replace(BlobFile.INDEX_SUFFIX, "")))) {
@@ -140,7 +152,11 @@ final class BlobCatalog {
       } else if (name.endsWith(BlobFile.SUFFIX)) {
         int number = Integer.parseInt(name, 0, name.indexOf('.'), 10);
         boolean hasIndexFile = names.contains(name + BlobFile.INDEX_SUFFIX);
-        files.put(number, BlobFile.openSealedFile(directory, number, hasIndexFile));
+        BlobFile file = BlobFile.openSealedFile(directory, number, hasIndexFile);
+        if (++openedCount > maxOpenFileCount) {
+          file.releaseDescriptor();
+        }
+        files.put(number, file);
         reserveNumber(number);
       }
     }

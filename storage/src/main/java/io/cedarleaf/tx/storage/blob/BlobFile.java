@@ -10,6 +10,7 @@ import io.cedarleaf.tx.storage.wal.SharedSegment;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ final class BlobFile {
   static final String SUFFIX = ".values";
   static final String TEMPORARY_SUFFIX = ".unsealed";
   static final String INDEX_SUFFIX = ".index";
+
+  private interface Access<T> {
+    T applyTo(LogFile source) throws IOException;
+  }
 
   final int number;
   final FileUsage usage = new FileUsage();
@@ -43,6 +48,7 @@ final class BlobFile {
   private volatile @Nullable LogFile file;
   private volatile boolean sealed;
   private volatile boolean retired;
+  private volatile boolean descriptorReleased;
   private volatile long sizeBytes;
   private boolean hasIndexFile;
   private boolean deleted;
@@ -78,7 +84,7 @@ final class BlobFile {
   }
 
   long readActualSizeBytes() throws IOException {
-    return getFile().getSize();
+    return accessFile(LogFile::getSize);
   }
 
   void setSizeBytes(long sizeBytes) {
@@ -87,10 +93,7 @@ final class BlobFile {
 
   /** Reads go through a descriptor, and so do not notice that the file has lost its name. */
   synchronized void checkDirectoryEntry() throws IOException {
-    if (deleted || !directory.hasFile(name)) {
-      throw new CorruptBlobException(number, "is missing");
-    }
-    try (LogFile namedFile = directory.openFile(name)) {
+    try (LogFile namedFile = openNamedFile()) {
       if (namedFile.getSize() < sizeBytes) {
         throw new CorruptBlobException(number, "ends before offset=" + sizeBytes);
       }
@@ -168,7 +171,8 @@ final class BlobFile {
   }
 
   ByteBuffer readBytes(long offset, ByteBuffer target) throws IOException {
-    return readBytes(getFile(), offset, target);
+    int startPosition = target.position();
+    return accessFile(source -> readBytes(source, offset, target.position(startPosition)));
   }
 
   /** Fills target from source, which is this file or its index file, and flips it. */
@@ -193,7 +197,11 @@ final class BlobFile {
       throw new CorruptBlobException(number, "is missing");
     }
     if (!hasIndexFile) {
-      reader.readIndex(this, getFile());
+      accessFile(
+          source -> {
+            reader.readIndex(this, source);
+            return reader;
+          });
       return;
     }
     try (LogFile indexFile = directory.openFile(name + INDEX_SUFFIX)) {
@@ -225,11 +233,47 @@ final class BlobFile {
     }
   }
 
+  /** Has each later read open the file anew. Does nothing while its descriptor has another use. */
+  void releaseDescriptor() throws IOException {
+    if (!descriptorReleased && sealed && !isRetainedByLog()) {
+      synchronized (this) {
+        // The descriptor of a file without a name is the only way to rescue its blobs.
+        if (!deleted && directory.hasFile(name)) {
+          descriptorReleased = true;
+          getFile().close();
+        }
+      }
+    }
+  }
+
   /** The log closes its segments itself. */
   void closeFile() throws IOException {
     if (file != null && segment == null) {
       getFile().close();
     }
+  }
+
+  /** Repeats access if releaseDescriptor interrupts it. */
+  private <T> T accessFile(Access<T> access) throws IOException {
+    if (!descriptorReleased) {
+      try {
+        return access.applyTo(getFile());
+      } catch (ClosedChannelException closed) {
+        if (!descriptorReleased) {
+          throw closed;
+        }
+      }
+    }
+    try (LogFile namedFile = openNamedFile()) {
+      return access.applyTo(namedFile);
+    }
+  }
+
+  private synchronized LogFile openNamedFile() throws IOException {
+    if (deleted || !directory.hasFile(name)) {
+      throw new CorruptBlobException(number, "is missing");
+    }
+    return directory.openFile(name);
   }
 
   private LogFile getFile() {

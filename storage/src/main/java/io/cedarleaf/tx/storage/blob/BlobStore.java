@@ -448,6 +448,7 @@ public final class BlobStore implements KeyValueStore {
     files.sealFiles();
     // mutation blob-manifest-before-row: delete statement
     catalog.writeManifest();
+    catalog.limitDescriptors();
   }
 
   private FileCheck createFileCheck(BlobFile file, BlobIndexReader index) {

@@ -186,7 +186,11 @@ public final class MemoryStore implements KeyValueStore {
   /** Small, so that simulations write and collect many files. */
   @Override
   public BlobOptions getBlobOptions() {
-    return new BlobOptions(blobDirectory, /* minBlobBytes= */ 12, /* fileBytes= */ 32 << 10);
+    return new BlobOptions(
+        blobDirectory,
+        /* minBlobBytes= */ 12,
+        /* fileBytes= */ 32 << 10,
+        /* maxOpenFileCount= */ Integer.MAX_VALUE);
   }
 
   @Override

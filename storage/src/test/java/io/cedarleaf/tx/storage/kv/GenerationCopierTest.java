@@ -86,7 +86,7 @@ class GenerationCopierTest {
                 /* freesSource= */ true);
 
         KnownBug.expectFailure(
-            "H17",
+            "H842",
             "No space left on device",
             () -> assertThatCode(() -> copier.copyGroups(GROUPS)).doesNotThrowAnyException());
       }

@@ -283,7 +283,12 @@ class BlobCollectorTest extends BlobFixture {
 
   /** Leaves 32 MiB of files, of which a quarter is live. */
   private void writeAndDeleteLargeValues() throws IOException {
-    var options = new BlobOptions(directory, /* minBlobBytes= */ 12, /* fileBytes= */ 4 << 20);
+    var options =
+        new BlobOptions(
+            directory,
+            /* minBlobBytes= */ 12,
+            /* fileBytes= */ 4 << 20,
+            /* maxOpenFileCount= */ Integer.MAX_VALUE);
     KeyValueStore base =
         Reflection.newProxy(
             KeyValueStore.class,

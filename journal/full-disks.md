@@ -74,6 +74,6 @@ Erasing only if the snapshot is smaller than the replica would keep the outdated
 
 ## Not covered
 
-- Another program that takes the rest of the reserve still halts the node.
+- Another program that takes the rest of the reserve stops the node until space returns ([X841](bugs/X841-node-halts-on-a-full-disk.md)).
 - Each loop's store assumes that all free space is its own. A compaction that never fits waits for an operator to add space.
 - The scenario ran only on RAM disks of 512 MiB.

@@ -27,8 +27,14 @@ during its first move still waits for that address. That was not run: the founde
 another target (`choosesAnotherTargetIfDiskFillsDuringTheTransfer`, patch `membership-planner-exhausted-target`). If the abandoned copy itself had filled the disk,
 the planner can choose that node again once the copy is deleted.
 
-**Still open.** A learner that sends heartbeats but does not catch up keeps its move (`choosesAnotherTargetIfLearnerDoesNotCatchUp`, an expected failure that drops its entries).
-No fix was tried: the planner gets no measure of a transfer's progress, and a fixed timeout would abandon every large shard's move.
+**A target that sends heartbeats but makes no progress** kept its move. A fixed timeout would abandon every large shard's move, so the group's leader measures progress instead (`StallDetector`).
+A learner progresses while its applied index rises or its snapshot is read, and also while that snapshot waits at the sender. A remaining voter stalls while it misses every comparison.
+After the rebuild delay, and at least 30 s, the leader reports the node in a new message, which 0.8.0 ignores, and the planner replaces it.
+
+In the first version, the rebuild ended, and balancing at once moved the shard back to the stalled node, every 35 s. Balancing now avoids that node for 10 minutes. Repairs do not, since it may be their only target.
+
+The tests in `BlockedMoveTest` are `choosesAnotherTargetIfLearnerDoesNotCatchUp`, an expected failure before, `replacesRemainingVoterThatAnswersNoComparison` and `keepsTheTargetOfASlowSnapshot`. The mutation is `membership-planner-stalled-target`.
+Without another node to choose, the move still waits. So does one whose learner advances, but more slowly than the writes.
 By reading, only one loop reports a node's disk, and only while one of its own operations waits.
 
 **Slow moves under load.** With the second pass of [L25](L25-move-spreads-wrong-row.md), seeds 648, 1460 and 6408 at `7a693cb1` did not finish their moves within two minutes; they were the only failures among the first 11,000.

@@ -27,8 +27,8 @@ The [counter](L24-undetectable-rollbacks.md) can prove that a disk is old, but n
 | [H854](H854-damaged-replicas-are-not-merged.md) | Table files are damaged on every replica |
 | [H855](H855-both-processes-exit.md) | Two processes with one node ID both exit |
 | [H840](H840-one-full-disk-stops-writes.md) | One voter's full disk stops its shards' writes |
-| X841 | A node halts if another program fills its disk |
-| H842 | A damaged table file needs free space for its repair |
+| [X841](X841-node-halts-on-a-full-disk.md) | A node halts if another program fills its disk |
+| [H842](H842-repair-needs-free-space.md) | A damaged table file needs free space for its repair |
 
 The first analysis rejected a small fix for each of the last three:
 

@@ -1,4 +1,4 @@
-# H730: A returning node fills its disk with snapshots, and its shards refuse saves (open)
+# H730: A returning node fills its disk with snapshots, and its shards refuse saves
 
 **Found by** a developer, a model, in [runs D and F](../background-pacing.md#results) for H331.
 
@@ -6,6 +6,11 @@
 
 **Cause.** An install erases its group's rows, but their blobs share files with the other groups. They are freed only after a flush, a sweep that samples each file, and a lookup of every blob. Meanwhile `InstallSpace.tryReserveSpace` admits installs down to half a reserve, while one voter below a whole reserve stops its shards' writes.
 
-**Open.** It was understood too late for a tested fix. The first thing to try: reserve against the floor of `Use.MOVE_STARTS`, and fall back to that of `Use.REPAIRS` only once a reclamation has ended since the erasure. The sender gives up after 30 s without progress and retains its files meanwhile, so the receiver should wait before it accepts the offer.
+**Fix.** Two rules. Since [H840](H840-one-full-disk-stops-writes.md), the returning node's disk refuses no save while the other replicas have two reserves. And below two reserves, a loop accepts a snapshot that replaces rows only 10 s after the previous one has ended, so that the collector keeps up.
+It refuses the offer, so the sender retains nothing meanwhile. The offer has a new field that says whether commits wait for the receiver; such a snapshot is never delayed.
 
-**Test.** None. The simulated store's blobs take no space on the disk whose shortage a node reports.
+**Rejected.** Waiting for a reclamation, the first plan: that rewrites every blob file with any garbage at full speed, which the peak cannot afford.
+
+**Test.** `InstallPacingTest`, with the mutation `repair-install-awaits-collection`. It shows the pacing only, because the simulated store's blobs take no space on the disk whose shortage a node reports. The run on six machines was not repeated, and the 10 s are not tuned.
+
+**Cost.** On a disk that stays below two reserves, a node's return takes 10 s longer for each shard of a loop.

@@ -31,9 +31,14 @@ Beside a blocked disk, the silent voter's return does.
 
 **Cost.** Beside a slow disk, a demotion takes one more sync.
 
-**Open.** The stall remains if the disk blocks so shortly before the demotion that it is not reported yet: by the timers, within 1.5 s, or 6.5 s in an idle loop.
-The expected failure is `DemotionTest#commitsWithAVoterThatReturnsBesideAnUnreportedBlockedDisk`.
+## A disk whose wait is not reported yet
 
-**Withdrawn attempt.** An empty entry before every demotion shortens that window to one sync. Its timing made `LastCopyTest#salvagesAValueThatADamagedReplicaHasOnlyInItsLog` meet an older bug, [H97](H97-damaged-replica-accepts-leadership-transfer.md):
-both damaged replicas discard the value after `--accept-data-loss`, but stay damaged. That occurred with 3 of 30 simulation seeds, and with 2 (17 and 19) without the empty entry.
-H97 has since been fixed, but the attempt was not repeated.
+The stall remained if the disk blocked within 1.5 s before the demotion, or 6.5 s in an idle loop. An empty entry before *every* demotion was withdrawn at first, because its timing made a test meet [H97](H97-damaged-replica-accepts-leadership-transfer.md).
+
+**Fix.** With H97 fixed, every demotion now follows an empty entry, and the condition is deleted.
+
+**Test.** `DemotionTest#commitsWithAVoterThatReturnsBesideAnUnreportedBlockedDisk`, an expected failure before.
+
+**Cost.** Each demotion takes one more sync.
+
+**What safety requires.** A disk can still block in the one round trip between that entry and the demotion. A leader must act on the newest membership in its log, since it cannot know who else holds it, so no protocol closes that window.

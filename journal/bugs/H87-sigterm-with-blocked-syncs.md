@@ -12,20 +12,21 @@ The tester's script then saw an exit after 8.3 s.
 
 **Rejected.** A timeout in `BackgroundTasks.close`: the store would free native memory that a running task still uses.
 
-**Tests.** `BlockedSyncShutdownTest#exitsIfALogTaskBlocks` failed before, and has the patch `halt-sigterm-deadline`. `#failsReadinessAndExitsWithZeroOnSigtermIfSyncsBlock` sends the signal. The deadline after a decommission has no test.
+**Tests.** `BlockedSyncShutdownTest#exitsIfALogTaskBlocks` failed before, and has the patch `halt-sigterm-deadline`. `#failsReadinessAndExitsWithZeroOnSigtermIfSyncsBlock` sends the signal.
 
 **Cost and limits.** A healthy stop that takes over 8 s is cut short too. A thread in uninterruptible kernel I/O delays any exit, also after SIGKILL.
 
-## Open: a decommissioned node whose syncs block does not exit
+## A decommissioned node whose syncs block does not exit
 
 **Found by** an independent tester of this fix, a model, on real processes. Release 0.6.0 has the same bug.
 
 **How it showed.** A node's syncs were blocked, and `node decommission` moved its replicas and succeeded. The node had not exited 30 s later, in 2 of 2 runs. It exited with 81 when the syncs resumed.
 The cluster kept serving.
 
-**Cause.** `Node.waitForDecommission` waits until the map with the decommission is durable, so `ShutdownDeadline` never starts.
+**Cause.** `Node.waitForDecommission` waited until the map with the decommission was durable, so `ShutdownDeadline` never started.
 
-**Why it is open.** No fix was attempted. `MapAgent` stores one map at a time, so that map does not even reach `MapStore` while an earlier one waits for its sync.
-A fix needs a new notification from `MapAgent` through both environment interfaces to `Node`, and an exit without the stored map. There was no time for an independent test of that.
+**Fix.** It also asks the loops every 2 s whether the newest committed map that they know has the decommission. That needs no notification through the environment interfaces.
 
-**Test.** `BlockedSyncShutdownTest#exitsAfterItsDecommissionIfSyncsBlock` is an expected failure.
+**Test.** `BlockedSyncShutdownTest#exitsAfterItsDecommissionIfSyncsBlock`, an expected failure before.
+
+**Cost.** Such a node exits without the stored map. If it is started again, it must learn of its decommission from a peer.

@@ -9,9 +9,9 @@ import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +98,9 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-planner-stalled-target",
+      rule = "A move replaces a target that makes no progress.")
   void choosesAnotherTargetIfLearnerDoesNotCatchUp() {
     SimulatedNode target = startRebuildOfLargeShard();
 
@@ -105,8 +108,36 @@ class BlockedMoveTest extends ScriptedTest {
     boolean isRebuilt = cluster.runUntil(() -> !cluster.getMap().getShards(0).hasMove(), MINUTE);
 
     entries.stop();
-    KnownBug.expectFailure(
-        "H15", "isRebuilt", () -> assertThat(isRebuilt).as("isRebuilt").isTrue());
+    assertThat(isRebuilt).as("isRebuilt").isTrue();
+  }
+
+  @Test
+  void keepsTheTargetOfASlowSnapshot() {
+    SimulatedNode target = startRebuildOfLargeShard(/* bytesPerSecond= */ 50 << 10);
+
+    cluster.runFor(MINUTE);
+
+    assertThat(cluster.getMap().getShards(0).getMove().getAddedNodeIdsList())
+        .containsExactly(target.getId());
+  }
+
+  @Test
+  void replacesRemainingVoterThatAnswersNoComparison() {
+    SimulatedOperator operator = startWithSpareNodes(/* spareCount= */ 2, /* maxMoveCount= */ 16);
+    MessageRule digests =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(ComparisonMessage.class, _ -> true)
+                    .and(envelope -> envelope.sourceId() == 1));
+    operator.joinSpareNodes();
+    decommissionLastVoter(operator);
+
+    boolean hasLeft =
+        cluster.runUntil(() -> !cluster.getNode(2).isMember(), MINUTE.multipliedBy(6));
+
+    digests.stop();
+    assertThat(hasLeft).as("hasLeft").isTrue();
   }
 
   @Test
@@ -170,18 +201,26 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   private void startWithShortRebuildDelay() {
+    startWithShortRebuildDelay(/* bytesPerSecond= */ 1 << 20);
+  }
+
+  private void startWithShortRebuildDelay(int bytesPerSecond) {
     MoveSettings settings =
         MoveSettings.newBuilder()
             .setRebuildDelayMillis(2_000)
             .setMaxMoveCount(16)
-            .setBytesPerSecond(1 << 20)
+            .setBytesPerSecond(bytesPerSecond)
             .build();
     startCluster(ClusterConfig.create(6, 1).withMoves(0, settings));
     new SimulatedOperator(cluster).waitUntilSettled();
   }
 
   private SimulatedNode startRebuildOfLargeShard() {
-    startWithShortRebuildDelay();
+    return startRebuildOfLargeShard(/* bytesPerSecond= */ 1 << 20);
+  }
+
+  private SimulatedNode startRebuildOfLargeShard(int bytesPerSecond) {
+    startWithShortRebuildDelay(bytesPerSecond);
     ByteString value = ByteString.copyFrom(new byte[512 << 10]);
     for (int index = 0; index < 8; index++) {
       Step put = Steps.put(getKey(0, "value-" + index), value, Versions.ANY);

@@ -127,6 +127,8 @@ final class MovePlanner {
     repairGroups(constraints.failedDiskIds()::get);
     // mutation membership-planner-exhausted-target: delete statement
     replaceExhaustedTargets();
+    // mutation membership-planner-stalled-target: delete statement
+    constraints.stalledIdsByGroup().forEach(this::replaceStalledTarget);
     // mutation membership-space-withdrawal: delete statement
     withdrawMovesNearReserve();
     repairGroups(nodeId -> nodes.get(nodeId).getState() != MemberState.ACTIVE);
@@ -336,6 +338,13 @@ final class MovePlanner {
     }
   }
 
+  private void replaceStalledTarget(int group, int nodeId) {
+    // This plan may have replaced it already.
+    if (getTargetIds(group).contains(nodeId)) {
+      tryMove(group, nodeId);
+    }
+  }
+
   /** A silent node counts until the rebuild delay ends, so a restart does not shrink the group. */
   private int computeRetainedVoterCount() {
     return Placement.computeMetadataVoterCount(
@@ -424,6 +433,7 @@ final class MovePlanner {
         }
         int targetId = chooseTarget(group, sourceId);
         if (targetId != NO_NODE
+            && !constraints.recentlyStalledIds().get(targetId)
             && incomingCounts[targetId] < MAX_INCOMING_MOVE_COUNT
             && !isSpaceReserved(group, targetId)
             && machineIndexes[sourceId] != machineIndexes[targetId]) {

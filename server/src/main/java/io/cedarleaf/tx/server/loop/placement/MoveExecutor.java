@@ -26,6 +26,7 @@ import io.cedarleaf.tx.server.proto.LossReport;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.MoveResult;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.proto.StalledTarget;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -45,18 +46,25 @@ public final class MoveExecutor implements LoopComponent {
   private final LoopContext context;
   private final MembershipEnvironment environment;
   private final Collection<ReplicaDriver> replicas;
+  private final StallDetector stallDetector;
 
   public MoveExecutor(
       LoopContext context, MembershipEnvironment environment, Collection<ReplicaDriver> replicas) {
     this.context = context;
     this.environment = environment;
     this.replicas = replicas;
+    stallDetector = new StallDetector(context);
   }
 
   @Override
   public void tick(long tickNumber) {
     if (tickNumber % STEP_INTERVAL_TICKS != 0) {
       return;
+    }
+    if (tickNumber % PeerReports.REPORT_INTERVAL_TICKS == 0) {
+      for (StalledTarget target : stallDetector.findStalledTargets(replicas)) {
+        sendToMetadataGroup(MembershipMessage.newBuilder().setStalledTarget(target));
+      }
     }
     for (ReplicaDriver replica : replicas) {
       GroupPlacement placement = Sharding.getPlacement(context.getMap(), replica.getGroup());

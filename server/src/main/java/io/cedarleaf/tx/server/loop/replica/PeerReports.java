@@ -16,6 +16,7 @@ public final class PeerReports {
       ReplicaReport report, long receivedNanos, long acceptingSinceNanos, long previousIndex) {}
 
   private final Map<Integer, Received> reportsByNodeId = new HashMap<>();
+  private final Map<Integer, Long> snapshotStepCountsByNodeId = new HashMap<>();
   private final long startNanos;
   private int slowNodeId = Memberships.NO_NODE;
 
@@ -61,6 +62,15 @@ public final class PeerReports {
         && received.report().getDiskBlocked()
         && !received.report().getOnlyLoadsBlocked()
         && received.report().getIndex() <= received.previousIndex();
+  }
+
+  public void recordSnapshotProgress(int nodeId) {
+    snapshotStepCountsByNodeId.merge(nodeId, 1L, Long::sum);
+  }
+
+  /** Returns a number that changes while nodeId applies entries or receives a snapshot. */
+  public long getProgressCount(int nodeId) {
+    return getIndex(nodeId) + snapshotStepCountsByNodeId.getOrDefault(nodeId, 0L);
   }
 
   /** Returns a replica that reports being slow, or NO_NODE. */

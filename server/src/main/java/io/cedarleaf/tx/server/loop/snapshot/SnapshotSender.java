@@ -66,6 +66,10 @@ public final class SnapshotSender implements LoopComponent {
       return replica.isLearner(targetId);
     }
 
+    void recordProgress() {
+      replica.getPeerReports().recordSnapshotProgress(targetId);
+    }
+
     void reportResult(boolean installed) {
       replica.getRaft().reportSnapshotSent(targetId, term, installed);
       replica.markRaftChanged();
@@ -125,6 +129,9 @@ public final class SnapshotSender implements LoopComponent {
       } else if (hasRoomForTransfer(request) && request.canExportRows()) {
         iterator.remove();
         transfers.add(new Transfer(request, OptionalLong.empty()));
+      } else {
+        // The wait is not the target's fault.
+        request.recordProgress();
       }
     }
   }
@@ -185,6 +192,7 @@ public final class SnapshotSender implements LoopComponent {
       SnapshotOffer.Builder offer =
           SnapshotOffer.newBuilder()
               .setTerm(request.term())
+              .setDeferrable(request.yieldsToSaves())
               .setLossTerm(replica.getLastLoss().getTerm())
               .setMetadata(replica.getRaft().getAppliedMetadata());
       verifiedBytes.ifPresent(offer::setVerifiedBytes);
@@ -332,6 +340,7 @@ public final class SnapshotSender implements LoopComponent {
 
     /** Sets the time of the next read, after one for the verification or for the receiver. */
     private void finishRead(long sizeBytes) {
+      request.recordProgress();
       context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
       reading = false;
       nextReadNanos = readStartNanos;

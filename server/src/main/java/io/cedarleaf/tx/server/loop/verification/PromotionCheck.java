@@ -74,11 +74,15 @@ public final class PromotionCheck {
 
   /** Without a whole pass, only a voter that has failed to send digests may be removed. */
   public boolean permitsRemoval(int nodeId) {
-    Long missingSinceNanos = missingSinceNanosByNodeId.get(nodeId);
     // mutation membership-removal-timeout: replace `finished` with `finished || timedOut`
-    return finished
-        || (missingSinceNanos != null
-            && lastTimeoutNanos - missingSinceNanos >= PROGRESS_TIMEOUT_NANOS);
+    return finished || hasMissedDigests(nodeId);
+  }
+
+  /** Returns whether nodeId has sent no digest for PROGRESS_TIMEOUT_NANOS, nor since. */
+  public boolean hasMissedDigests(int nodeId) {
+    Long missingSinceNanos = missingSinceNanosByNodeId.get(nodeId);
+    return missingSinceNanos != null
+        && lastTimeoutNanos - missingSinceNanos >= PROGRESS_TIMEOUT_NANOS;
   }
 
   /** Returns whether a round has found a mismatch, or a recent one has timed out. */

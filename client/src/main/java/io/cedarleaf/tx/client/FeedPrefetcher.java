@@ -82,6 +82,9 @@ public final class FeedPrefetcher {
   /** Each call permits one more poll, so an abandoned prefetcher becomes idle. */
   private boolean isPollPermitted;
 
+  /** Set by readBoundedPage: an interval replaces each plain read. */
+  private boolean isBounded;
+
   private @Nullable CompletableFuture<FeedPage> result;
 
   FeedPrefetcher(CedartxClient client, ReadFeedRequest template, long maxBufferBytes) {
@@ -101,7 +104,22 @@ public final class FeedPrefetcher {
    */
   public CompletableFuture<FeedPage> readPage(String startPosition, long maxTimestamp) {
     var page = new CompletableFuture<FeedPage>();
-    client.getScheduler().schedule(0, () -> startCall(startPosition, maxTimestamp, page));
+    client
+        .getScheduler()
+        .schedule(0, () -> startCall(startPosition, maxTimestamp, /* bounds= */ false, page));
+    return page;
+  }
+
+  /**
+   * Like readPage, but no page exceeds size_bytes. In front of a larger transaction, the page is
+   * empty and does not advance. Needs cluster version 2, and a startPosition outside the snapshot
+   * and below maxTimestamp.
+   */
+  public CompletableFuture<FeedPage> readBoundedPage(String startPosition, long maxTimestamp) {
+    var page = new CompletableFuture<FeedPage>();
+    client
+        .getScheduler()
+        .schedule(0, () -> startCall(startPosition, maxTimestamp, /* bounds= */ true, page));
     return page;
   }
 
@@ -109,7 +127,8 @@ public final class FeedPrefetcher {
     return getNowNanos() - busyEndNanos < 0;
   }
 
-  private void startCall(String startPosition, long limit, CompletableFuture<FeedPage> page) {
+  private void startCall(
+      String startPosition, long limit, boolean bounds, CompletableFuture<FeedPage> page) {
     if (result != null) {
       page.completeExceptionally(
           new IllegalStateException("readPage was called before the previous page had arrived"));
@@ -126,6 +145,10 @@ public final class FeedPrefetcher {
       }
       isCaughtUp = false;
     }
+    if (bounds && span == 0) {
+      resolvedTimestamp = FeedPosition.decodePosition(startPosition).getResolvedTimestamp();
+    }
+    isBounded = bounds;
     maxTimestamp = limit;
     result = page;
     isPollPermitted = true;
@@ -176,6 +199,9 @@ public final class FeedPrefetcher {
   }
 
   private void startReads(boolean isAfterPoll) {
+    if (isBounded && span == 0 && reads.isEmpty() && result != null) {
+      span = Math.max(0, maxTimestamp - resolvedTimestamp);
+    }
     if (span != 0 && (reads.isEmpty() || !reads.get(0).isPlain())) {
       boolean isAtEnd = startIntervals(isAfterPoll);
       if (isAtEnd && maxTimestamp == Long.MAX_VALUE && isBusy()) {

@@ -58,6 +58,12 @@ final class ChangeCollector {
           Collections.min(cursors, Comparator.comparingLong(FeedPartCursor::getResolvedTimestamp));
       endTimestamp = Math.clamp(slowest.getResolvedTimestamp(), endTimestamp, limit);
       addPage(slowest);
+      // A large page must count toward the file before its part is the slowest again.
+      for (FeedPartCursor cursor : cursors) {
+        if (cursor.getHeldBytes() > maxFileBytes / cursors.size()) {
+          addPage(cursor);
+        }
+      }
       if (endTimestamp == limit || isFull()) {
         // mutation archive-all-parts: delete statement
         cursors.forEach(this::addPage);

@@ -308,7 +308,7 @@ final class ContinuousBackup {
   }
 
   private ChangeCollector createCollector(long startTimestamp) {
-    int partCount = FeedPartReader.choosePartCount(connection.getShardCount());
+    int partCount = FeedPartReader.choosePartCount(connection);
     List<FeedPartCursor> cursors =
         IntStream.range(0, partCount)
             .mapToObj(

@@ -44,6 +44,9 @@ final class FeedPartCursor {
 
   private @Nullable PendingPage nextPage;
 
+  /** The size of the pages since transactions was last empty. */
+  private long receivedBytes;
+
   /** The durable timestamp when nextPage was requested. */
   private long durableTimestamp;
 
@@ -56,6 +59,11 @@ final class FeedPartCursor {
 
   long getResolvedTimestamp() {
     return resolvedTimestamp;
+  }
+
+  /** Returns an upper bound of the size of the transactions that have not been taken. */
+  long getHeldBytes() {
+    return transactions.isEmpty() ? 0 : receivedBytes;
   }
 
   /** Returns a timestamp up to which every transaction has been taken. */
@@ -80,6 +88,7 @@ final class FeedPartCursor {
   void receivePage() throws IOException, InterruptedException {
     FeedPage page = requireNonNull(nextPage).waitForPage();
     nextPage = null;
+    receivedBytes = getHeldBytes() + page.getSerializedSize();
     transactions.addAll(page.getTransactionsList());
     position = page.getPosition();
     resolvedTimestamp = page.getResolvedTimestamp();

@@ -20,7 +20,10 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -30,6 +33,7 @@ import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StandbyStart;
@@ -50,6 +54,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,6 +63,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -649,6 +655,50 @@ class ArchiveTest {
                   .build());
           standby.promoteCluster(null);
           assertThat(outcomes).containsOnly(abort.setAbortTimestamp(157).clearAbortDelay().build());
+        });
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "archive-bounded-pages",
+      rule = "A continuous backup reads no transaction ahead that exceeds the size of a page.")
+  void largeTransactionIsReadOnlyOnceItIsAwaited() throws Exception {
+    var unboundedReadCount = new AtomicInteger();
+    runOnNewCluster(
+        (request, next) -> {
+          if (request.hasReadFeed() && request.getReadFeed().getMaxTimestamp() == 0) {
+            unboundedReadCount.incrementAndGet();
+          }
+          return next.apply(request);
+        },
+        connection -> {
+          var client = connection.client.asBlocking();
+          var feed = CreateFeedRequest.newBuilder().setName("feed").build();
+          long start = client.getFeeds().create(feed).getStartTimestamp();
+          byte[] value = new byte[Limits.MAX_FEED_PAGE_BYTES + 1];
+          new Random(1).nextBytes(value);
+          var put = Steps.put(COUNTER, ByteString.copyFrom(value), Versions.ANY);
+          var commit = CommitRequest.newBuilder().setId(client.generateId("p")).addSteps(put);
+          long end =
+              connection
+                  .execute(Request.newBuilder().setCommit(commit).build())
+                  .getOutcome()
+                  .getCommitTimestamp();
+          var reader = new FeedPartReader(connection, "feed", 1);
+          String position =
+              new FeedPosition(1, 0, FeedPosition.createBoundAbove(start), null)
+                  .formatPosition(connection.map.getClusterId(), "feed");
+
+          assertThat(end).isGreaterThan(start);
+          FeedPage page = reader.requestPage(position, end).waitForPage();
+          assertThat(page.getTransactionsCount()).isZero();
+          for (int count = 0; count < 1_000 && page.getTransactionsCount() == 0; count++) {
+            int previousCount = unboundedReadCount.get();
+            FeedPartCursor.PendingPage pending = reader.requestPage(page.getPosition(), end);
+            assertThat(unboundedReadCount).hasValue(previousCount);
+            page = pending.waitForPage();
+          }
+          assertThat(page.getTransactionsCount()).isOne();
         });
   }
 

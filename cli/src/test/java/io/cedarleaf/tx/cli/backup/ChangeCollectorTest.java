@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -106,7 +107,8 @@ class ChangeCollectorTest {
   @ParameterizedTest
   @CsvSource({"1,1", "13,13", "60,60", "61,61", "67,1", "120,60", "1024,64"})
   void eachShardServesOnePart(int shardCount, int expectedPartCount) {
-    assertThat(FeedPartReader.choosePartCount(shardCount)).isEqualTo(expectedPartCount);
+    assertThat(FeedPartReader.choosePartCount(shardCount, Limits.MAX_FEED_PART_COUNT))
+        .isEqualTo(expectedPartCount);
   }
 
   private List<Long> collectFile(long maxTimestamp, long durableTimestamp) throws Exception {

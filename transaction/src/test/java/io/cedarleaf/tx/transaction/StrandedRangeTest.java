@@ -41,6 +41,18 @@ class StrandedRangeTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "range-sort-in-steps",
+      rule = "The first search of a range among many keys sorts them over several ticks.")
+  void firstScanWaitsUntilKeysAreSorted() {
+    PendingResponse scan = startScan("key");
+    assertThat(scan.isDone()).isFalse();
+    scan.awaitRead();
+
+    assertThat(startScan("key").isDone()).isTrue();
+  }
+
+  @Test
   void waitingRangeCheckVisitsOneStrandedKeyPerTry() {
     PendingResponse write = startCommit(OTHER, checkRange(KEY.getPartition(), "", takeSnapshot()));
     cluster.advanceMillis(2_000);

@@ -26,6 +26,9 @@ public final class KeyCache {
   // mutation transaction-range-index: replace `256` with `Integer.MAX_VALUE`
   private static final int MAX_UNSORTED_KEY_COUNT = 256;
 
+  /** Sorting all keys of many stranded intents in one turn would depose the leader. */
+  private static final int MAX_SORTED_KEYS_PER_TICK = 2_048;
+
   private final Leadership leadership;
   private final KeyStatePool pool;
   private final KeyTable activeKeys = new KeyTable();
@@ -37,9 +40,15 @@ public final class KeyCache {
   private final ArrayDeque<KeyState> releasedCounters = new ArrayDeque<>();
 
   /**
-   * A copy of activeKeys. Exists only from a search of a range among many keys until few are left.
+   * With unsortedKeys, a copy of activeKeys. Exists only from a search of a range among many keys
+   * until few are left.
    */
   private @Nullable NavigableMap<EncodedKey, KeyState> sortedKeys;
+
+  /** What sortedKeys still lacks. An element may have been evicted since. */
+  private ArrayDeque<KeyState> unsortedKeys = new ArrayDeque<>(0);
+
+  private final List<Runnable> sortCallbacks = new ArrayList<>();
 
   public KeyCache(Leadership leadership, KeyStatePool pool) {
     this.leadership = leadership;
@@ -64,7 +73,7 @@ public final class KeyCache {
 
   /** Returns the keys in ranges that have a claim. The result is valid until a key is added. */
   public Iterable<KeyState> findClaimedKeys(RangeIndex<?> ranges) {
-    sortManyKeys();
+    verify(unsortedKeys.isEmpty(), "a range is searched before prepareRangeSearch has succeeded");
     if (sortedKeys != null) {
       return Iterables.filter(ranges.selectValues(sortedKeys), this::visitKey);
     }
@@ -83,7 +92,7 @@ public final class KeyCache {
    * a key is added.
    */
   public NavigableMap<EncodedKey, KeyState> selectKeys(KeyRange range) {
-    sortManyKeys();
+    verify(unsortedKeys.isEmpty(), "a range is searched before prepareRangeSearch has succeeded");
     if (sortedKeys != null) {
       return sortedKeys.subMap(range.start(), true, range.end(), false);
     }
@@ -97,11 +106,33 @@ public final class KeyCache {
     return found;
   }
 
-  private void sortManyKeys() {
+  /** Returns whether a range can be searched now. If not, the caller must use awaitSortedKeys. */
+  public boolean prepareRangeSearch() {
     if (sortedKeys == null && activeKeys.getSize() > MAX_UNSORTED_KEY_COUNT) {
-      var sorted = new TreeMap<EncodedKey, KeyState>();
-      activeKeys.forEachState(state -> sorted.put(state.key, state));
-      sortedKeys = sorted;
+      sortedKeys = new TreeMap<>();
+      activeKeys.forEachState(unsortedKeys::add);
+      sortNextKeys();
+    }
+    return unsortedKeys.isEmpty();
+  }
+
+  /** Calls back, in a later task, once the keys are sorted. */
+  public void awaitSortedKeys(Runnable callback) {
+    sortCallbacks.add(callback);
+  }
+
+  private void sortNextKeys() {
+    // mutation range-sort-in-steps: delete `count < MAX_SORTED_KEYS_PER_TICK &&`
+    for (int count = 0; count < MAX_SORTED_KEYS_PER_TICK && !unsortedKeys.isEmpty(); count++) {
+      KeyState state = unsortedKeys.remove();
+      if (sortedKeys != null && state.equals(activeKeys.findState(state.key, state.hash))) {
+        sortedKeys.put(state.key, state);
+      }
+    }
+    if (unsortedKeys.isEmpty()) {
+      unsortedKeys = new ArrayDeque<>(0);
+      sortCallbacks.forEach(leadership.context::deferTask);
+      sortCallbacks.clear();
     }
   }
 
@@ -159,6 +190,9 @@ public final class KeyCache {
   }
 
   public void tick() {
+    if (!unsortedKeys.isEmpty()) {
+      sortNextKeys();
+    }
     for (int count = releasedCounters.size(); count > 0; count--) {
       KeyState state = releasedCounters.remove();
       if (state.referenceCount > 0) {

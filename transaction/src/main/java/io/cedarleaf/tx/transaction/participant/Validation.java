@@ -444,7 +444,10 @@ public final class Validation implements Waiter {
       // mutation range-expansion-before-validation: delete statement
       validator.expander.expandKey(keys.get(index).key);
     }
-    if (refuseRangeDeletions() || failOnConflicts(false) || failOnExceededBound()) {
+    if (refuseRangeDeletions()
+        || failOnConflicts(false)
+        || failOnExceededBound()
+        || waitForSortedKeys()) {
       return;
     }
     findBlockers();
@@ -503,6 +506,16 @@ public final class Validation implements Waiter {
       takeListener().onRefused(refusal);
     }
     return refusal != null;
+  }
+
+  /** Returns whether findBlockers cannot search this validation's ranges yet. */
+  private boolean waitForSortedKeys() {
+    if ((rangeIndex == null && rangeDeletions == null) || validator.keys.prepareRangeSearch()) {
+      return false;
+    }
+    pendingLoadCount++;
+    validator.keys.awaitSortedKeys(this::finishLoad);
+    return true;
   }
 
   /** Returns whether a range deletion has outdated a search. Younger writers wait meanwhile. */

@@ -84,6 +84,9 @@ final class RangeRead extends SnapshotRead {
 
   @Override
   void findBlockers() {
+    if (waitForSortedKeys()) {
+      return;
+    }
     KeyRange range = KeyRange.of(ItemRange.of(scan));
     EncodedKey firstKey = unvisitedKey;
     if (firstKey == null) {

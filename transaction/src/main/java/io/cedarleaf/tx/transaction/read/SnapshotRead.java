@@ -187,6 +187,7 @@ abstract class SnapshotRead implements TimestampWaiter {
     }
     // mutation scan-further-blockers: replace condition with `false`
     if (hasUnvisitedKeys()) {
+      blockerCount++;
       // The caller may be iterating over the queues.
       leadership.context.deferTask(this::findFurtherBlockers);
     } else {
@@ -195,9 +196,19 @@ abstract class SnapshotRead implements TimestampWaiter {
     }
   }
 
+  /** Returns false if ranges can be searched now. Otherwise findBlockers is called again later. */
+  final boolean waitForSortedKeys() {
+    if (reader.validator.keys.prepareRangeSearch()) {
+      return false;
+    }
+    blockerCount++;
+    reader.validator.keys.awaitSortedKeys(this::findFurtherBlockers);
+    return true;
+  }
+
+  /** The caller has counted one blocker for this call. */
   private void findFurtherBlockers() {
     if (isActive()) {
-      blockerCount++;
       findBlockers();
       removeBlocker();
     }

@@ -129,6 +129,17 @@ class SkippedRowsTest extends Scenario {
     assertThat(read(KEY).getCounter()).isEqualTo(4);
   }
 
+  @Test
+  void abortNamesRangeSearchThatOutlastsTimeout() {
+    long snapshot = takeSnapshot();
+    participant.getLeader().holdLoads("findWriteSince");
+
+    PendingResponse pending =
+        startCommit(PARTICIPANT, checkRange(KEY.getPartition(), "", snapshot));
+
+    assertThat(pending.awaitResponse().getOutcome().getMessage()).contains("range search");
+  }
+
   /** Commits write VERSION_COUNT times, and returns the cursor moves of collecting its versions. */
   private long countCollectionMoves(Step write) {
     for (int count = 0; count < VERSION_COUNT; count++) {

@@ -761,6 +761,11 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
     if (!silentShards.isEmpty()) {
       return "shards " + silentShards;
     }
-    return oracleTimestamp == 0 ? "the timestamp oracle" : "an intent of another transaction";
+    if (oracleTimestamp == 0) {
+      return "the timestamp oracle";
+    }
+    return (homeValidation != null && homeValidation.isLoading())
+        ? "a read or a range search on shard " + leadership.shard
+        : "an intent of another transaction";
   }
 }

@@ -142,6 +142,11 @@ public final class Validation implements Waiter {
     return !finished && leadership.isActive();
   }
 
+  /** Returns whether this validation waits for its own loads, and not for another claim. */
+  public boolean isLoading() {
+    return pendingLoadCount > 0;
+  }
+
   boolean isLarge() {
     return request.stepsLength > NodeMemoryBudget.MAX_SMALL_BYTES;
   }

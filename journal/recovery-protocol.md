@@ -57,7 +57,7 @@ it checksummed a buffer of a kind that only the real transport delivers. `LostMa
 | The order of two disjoint losses | A is recovered at noon, and B an hour later. Both clocks are right | B is recovered first, with a clock that is an hour ahead, and then A, with one that is an hour behind. The disks are the same |
 
 For the second, a refusal to merge was the alternative. It needs the whole chain of losses in each membership, and leaves two clusters with one ID running. Each command
-has declared the other side lost, so one side is discarded, after its export.
+has declared the other side lost, so one side is discarded, after its export. [L856](bugs/L856-conflicting-accepted-losses.md) has since built that refusal.
 
 ## The export
 

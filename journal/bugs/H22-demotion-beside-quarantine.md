@@ -17,3 +17,6 @@ without B, since verdicts are not stored.
 
 **Closed for altered rows in 0.8.0.** With [row checksums](../row-checksums.md), C finds its own damage and takes a snapshot from A, so nobody needs B's vote (`#servesReadsIfVoterStopsBesideReplicaWithAlteredRows`).
 The open case now needs two rows that are missing, revived or wrongly computed.
+
+**Safety requires that wait.** B is down, and A and C differ in a row that B has not judged. If C's row is wrong, serving from A is right. If A's is wrong, it is a wrong answer. A and C hold the same two versions of the row in both histories,
+and C's earlier fault says nothing about A's memory. Since 0.9.0, [checksums on RocksDB's entries](../fault-model-rows.md#missing-and-revived-rows) remove one more cause of such rows.

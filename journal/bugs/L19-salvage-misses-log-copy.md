@@ -67,3 +67,5 @@ The mutation `repair-salvage-content-hash` shows that the two tests with equal c
 **That was a regression.** A blob of an earlier release has no hash until it is moved, so its committed copy in a log was only kept, although 0.7.0 recovered it. Hashing all blobs at the upgrade
 would read all data, and miss the blobs that are damaged already. So `UnhashedRowSearch` has the earlier proofs, for such rows only, and `LastCopyTest` runs its cases with and without hashes.
 The unresolved intent and the staged step of such a value are in the [fault model](../../docs/guarantees.md#fault-model).
+
+Since 0.9.0, the collector [rewrites unhashed files](../fault-model-rows.md#row-10-a-value-without-a-hash) from the first start on.

@@ -80,3 +80,5 @@ on an original replica stops the shard, where it was repaired before. The messag
 **Closed for altered rows in 0.8.0** by [row checksums](../row-checksums.md). The export finds the row, so no copy of it exists and no comparison is needed. In `MoveHealthTest`, the ninth and tenth variants are now
 `spreadsNoAlteredRowIfTheSurplusVotersAreKilledBeforeAComparison` and `keepsLastCorrectRowOfReplicaThatNeedsSnapshot`, and pass.
 For a removed or revived row both remain, as [a stated limit](../../docs/guarantees.md#missing-and-revived-rows) with the tests `spreadsRemovedRow*`, and all rules above stay.
+
+[The fault model's rows](../fault-model-rows.md#missing-and-revived-rows) have the two histories that defeat a comparison of the old rows with the snapshot.

@@ -20,3 +20,5 @@ return or demotion. By reading, two narrower cases remain: the follower also los
 **Rows that a deletion of files revives.** The code pauses compaction between a range deletion's flush and the deletion of its files, but no
 test forced that race. `RangeDeletionTest#compactsNoRangeDeletionBeforeItsFilesAreDeleted` now makes a compaction due at that point, and waits
 there. With the patch `storage-files-pause-compaction`, the compaction runs and the test fails. The code was right.
+
+**Narrowed in 0.9.0.** An altered entry type removed a row, and RocksDB now detects that. [The fault model's rows](../fault-model-rows.md#missing-and-revived-rows) have the experiment, its cost and what stays.

@@ -80,7 +80,11 @@ final class MembershipPlanner {
         Replicator replicator = peers.getReplicator(voterId);
         // A slot that leaves the quorum size unchanged delays no commit. Under sustained load a
         // demoted voter may never catch up, and the group would tolerate one failure fewer.
-        boolean mayLag = !isOdd && current.getDemotedIdsList().contains(voterId);
+        // mutation raft-demotion-short-lag: delete `|| (replicator != null &&
+        // replicator.pollShortLag())`
+        boolean mayLag =
+            current.getDemotedIdsList().contains(voterId)
+                && (!isOdd || (replicator != null && replicator.pollShortLag()));
         // mutation raft-demotion-lagging-return: delete `mayLag ||`
         if (replicator == null || !(mayLag || replicator.isCaughtUp()) || !canAdmit(voterId)) {
           return null;

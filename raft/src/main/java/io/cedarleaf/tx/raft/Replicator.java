@@ -67,6 +67,9 @@ final class Replicator {
   // An entry that the peer has missed twice in a row while its disk was exhausted.
   private long droppedIndex;
   private long nextRetryTick;
+  // The commit index at backlogTick, or 0.
+  private long backlogIndex;
+  private long backlogTick;
 
   Replicator(ReplicaState state, int targetId, long nonce, LongSupplier epochSource) {
     this.state = state;
@@ -183,6 +186,18 @@ final class Replicator {
   /** Returns whether the peer is healthy and has been sent the whole committed log. */
   boolean isCaughtUp() {
     return isResponsive() && !needsSnapshot() && matchIndex > 0 && nextIndex > log.getCommitIndex();
+  }
+
+  /**
+   * Returns whether the peer has stored, within an election timeout, what was committed at an
+   * earlier call. A commit that needs this peer then waits no longer than for an election.
+   */
+  boolean pollShortLag() {
+    if (backlogIndex == 0 || state.nowTick - backlogTick > options.minElectionTicks()) {
+      backlogIndex = log.getCommitIndex();
+      backlogTick = state.nowTick;
+    }
+    return !needsSnapshot() && matchIndex >= backlogIndex;
   }
 
   void requestHeartbeat() {

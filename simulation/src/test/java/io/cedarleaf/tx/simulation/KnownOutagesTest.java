@@ -12,9 +12,11 @@ import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Open and fixed outages although a majority is healthy. Each test ends its fault. */
@@ -162,6 +164,9 @@ class KnownOutagesTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "twin-deciding-group",
+      rule = "The process that its node's lowest group admits keeps running.")
   void keepsOneOfTwoProcessesWithTheSameNodeId() {
     startCluster(3, 2);
     SimulatedNode original = cluster.getNode(2);
@@ -180,15 +185,12 @@ class KnownOutagesTest extends ScriptedTest {
       cluster.runFor(Duration.ofMillis(300));
     }
     cluster.runFor(MINUTE);
-    boolean isAnyRunning = original.isRunning() || twin.isRunning();
+    long readyCount = Stream.of(original, twin).filter(SimulatedNode::isReady).count();
+    assertThat(original.isRunning()).isNotEqualTo(twin.isRunning());
 
-    cluster.removeTwin(2, /* replacesOriginal= */ false);
-    original.start();
+    cluster.removeTwin(2, /* replacesOriginal= */ twin.isRunning());
     cluster.waitUntilReady();
-    KnownBug.expectFailure(
-        "H855",
-        "node 2 is running",
-        () -> assertThat(isAnyRunning).as("node 2 is running").isTrue());
+    assertThat(readyCount).isEqualTo(1);
   }
 
   @Test

@@ -525,6 +525,11 @@ public final class NodeLoop implements AutoCloseable {
 
   private final class ReplicaHost implements ReplicaSet.Host {
     @Override
+    public void handleSuperseded(ReplicaDriver replica) {
+      replicaSet.closeSupersededReplica(replica);
+    }
+
+    @Override
     public GroupStateMachine addStateMachine(int group, ReplicatedLog log, ReplicaStore store) {
       GroupStateMachine stateMachine = transactions.addReplica(group, log, store);
       return group == context.getShardMap().getMetadataGroup()

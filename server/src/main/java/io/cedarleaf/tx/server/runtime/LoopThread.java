@@ -28,6 +28,7 @@ import io.cedarleaf.tx.storage.file.DiskDirectory;
 import io.cedarleaf.tx.storage.file.FileCheck;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
+import io.cedarleaf.tx.storage.os.VmGeneration;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
@@ -61,6 +62,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs one NodeLoop on a Netty event loop, with the real clock, sockets and disk. */
 public final class LoopThread
     implements LoopEnvironment, StorageEnvironment, PeerServer.FrameReceiver {
+  private static final VmGeneration VM_GENERATION =
+      new VmGeneration(Path.of(System.getProperty("cedartx.vmclockFile", "/dev/vmclock0")));
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
   private static final int MAX_QUEUED_SIBLING_BYTES = 128 << 20;
 
@@ -437,7 +440,13 @@ public final class LoopThread
   @Override
   public void sendToNode(int nodeId, ByteBuf frame) {
     int sizeBytes = frame.readableBytes();
-    if (inProcessNetwork != null) {
+    if (VM_GENERATION.hasChanged()) {
+      // Its votes and acknowledgments would count, although it lacks those since the snapshot.
+      dropFrame(frame);
+      reportFatalError(
+          "this process must restart",
+          new IllegalStateException("a snapshot of its virtual machine was resumed"));
+    } else if (inProcessNetwork != null) {
       passFrame(
           inProcessNetwork.findReceiver(identity.nodeId(), identity.loopIndex(), nodeId), frame);
     } else if (nodeId >= maps.getMap().getNodesCount()) {

@@ -21,6 +21,7 @@ final class BlobExpiry {
   private @Nullable String markName;
   private long markEpochSeconds;
   private volatile int newestExpiredNumber;
+  private volatile int newestUnhashedNumber;
 
   BlobExpiry(LogDirectory directory, BlobCatalog catalog) throws IOException {
     this.directory = directory;
@@ -60,13 +61,21 @@ final class BlobExpiry {
     newestExpiredNumber = number;
   }
 
+  /**
+   * Expires file and all earlier ones until the next start, whose sweep finds those that remain.
+   * The rewrite gives their blobs the content hashes that a salvage needs. One call at a time.
+   */
+  void expireUnhashedFile(BlobFile file) {
+    newestUnhashedNumber = Math.max(newestUnhashedNumber, file.number);
+  }
+
   /** Thread-safe. */
   boolean isExpired(BlobFile file) {
-    return file.number <= newestExpiredNumber;
+    return file.number <= Math.max(newestExpiredNumber, newestUnhashedNumber);
   }
 
   /** Thread-safe. */
   boolean hasExpiredFiles() {
-    return catalog.hasFileThrough(newestExpiredNumber);
+    return catalog.hasFileThrough(Math.max(newestExpiredNumber, newestUnhashedNumber));
   }
 }

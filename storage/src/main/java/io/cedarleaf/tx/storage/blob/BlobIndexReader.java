@@ -77,6 +77,11 @@ final class BlobIndexReader {
     return lengths.size();
   }
 
+  /** Returns whether a release before 0.8.0 has written these blobs. */
+  boolean lacksContentHashes() {
+    return getBlobCount() > 0 && contentHashes.isEmpty();
+  }
+
   int getOffset(int blobIndex) {
     return offsets.getInt(blobIndex);
   }

@@ -104,6 +104,10 @@ final class RocksOptionsFactory {
     var properties = new Properties();
     // mutation storage-index-size: replace `"true"` with `"false"`
     properties.setProperty("target_file_size_is_upper_bound", "true");
+    // A row's own checksum omits its group, and RocksDB's entry type and sequence number. A memory
+    // error in those would remove or revive the row. See journal/fault-model-rows.md.
+    properties.setProperty("memtable_protection_bytes_per_key", "2");
+    properties.setProperty("block_protection_bytes_per_key", "2");
     // mutation erasure-table-age: delete
     // `.setTtl(resources.maxFileAge.toSeconds()).setPeriodicCompactionSeconds(resources.maxFileAge.toSeconds())`
     ColumnFamilyOptions options =

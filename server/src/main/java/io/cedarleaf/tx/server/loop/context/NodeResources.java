@@ -7,6 +7,7 @@ import io.cedarleaf.tx.storage.file.DiskBudget;
  *
  * @param backgroundRate paces the reads of each loop's {@link BackgroundPacer}
  * @param pacedTransferCount the number of snapshots that use up backgroundRate
+ * @param decidingAdmissionCount 1 while the lowest group of the node admits this process
  * @param snapshotRate paces the snapshots for learners
  * @param checkRate paces the comparisons that moves wait for
  */
@@ -14,6 +15,7 @@ public record NodeResources(
     DiskBudget diskBudget,
     SharedRate backgroundRate,
     SharedCount pacedTransferCount,
+    SharedCount decidingAdmissionCount,
     SharedRate snapshotRate,
     SharedRate checkRate,
     NodeWriteRate writeRate,
@@ -22,6 +24,7 @@ public record NodeResources(
     this(
         new DiskBudget(),
         new SharedRate(),
+        new SharedCount(),
         new SharedCount(),
         new SharedRate(),
         new SharedRate(),

@@ -52,6 +52,8 @@ public final class ReplicaSet implements LoopComponent {
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final ReplicaLoader loader;
   private final ReplicaDeleter deleter;
+  private final SupersededReplicas superseded;
+  private final SnapshotReceiver snapshotReceiver;
 
   /** The groups whose replica no earlier process of this node can have held. */
   private final Set<Integer> addedGroups = new TreeSet<>();
@@ -77,6 +79,8 @@ public final class ReplicaSet implements LoopComponent {
             disk,
             group -> snapshotReceiver.isInstalling(group) || exporter.isPending(group),
             this::followPlacement);
+    superseded = new SupersededReplicas(context, replicasByGroup);
+    this.snapshotReceiver = snapshotReceiver;
     followedMap = context.getMap();
   }
 
@@ -95,6 +99,7 @@ public final class ReplicaSet implements LoopComponent {
   }
 
   public void followMap() {
+    superseded.followMap();
     LoopIdentity identity = context.getIdentity();
     int groupCount = context.getShardMap().getGroupCount();
     for (int group = identity.loopIndex(); group < groupCount; group += identity.loopCount()) {
@@ -121,13 +126,20 @@ public final class ReplicaSet implements LoopComponent {
     disk.getStore().pollDamage().forEach(this::handleDamage);
     disk.getMarks().removeEndedMarks(replicasByGroup);
     deleter.deleteObsoleteStores();
+    superseded
+        .pollRestartableGroups(snapshotReceiver::isInstalling)
+        .forEach(this::restartSupersededReplica);
     replicasByGroup.values().forEach(replica -> replica.getSalvager().tick(replica));
   }
 
   /** Returns false while any replica may lack data that an earlier process has acknowledged. */
   public boolean isReady() {
     // mutation membership-moving-readiness: replace `isListed` with `isRetainedByMove`
-    return Stream.of(loader.getGroups(), deleter.getGroups(), replicasByGroup.keySet())
+    return Stream.of(
+            loader.getGroups(),
+            deleter.getGroups(),
+            superseded.getGroups(),
+            replicasByGroup.keySet())
         .flatMap(Set::stream)
         .filter(this::isListed)
         .allMatch(this::isReplicaReady);
@@ -163,6 +175,23 @@ public final class ReplicaSet implements LoopComponent {
     followPlacement(replica.getGroup());
   }
 
+  /** See {@link SupersededReplicas}. */
+  public void closeSupersededReplica(ReplicaDriver replica) {
+    superseded.addGroup(replica.getGroup());
+    replica.getRaft().stepDown();
+    closeReplica(replica);
+    // The other process may have acknowledged entries that this disk lacks.
+    disk.getMarks().addMark(replica.getGroup(), Kind.LOST, () -> {});
+  }
+
+  private void restartSupersededReplica(int group) {
+    if (isListed(group)) {
+      followPlacement(group);
+    } else {
+      deleter.deleteLater(group, disk.getStore().openReplica(group));
+    }
+  }
+
   /** The loop does not tick until every checkpoint is loaded. */
   private void pollDamageWhileLoading() {
     if (loader.isReadingCheckpoints()) {
@@ -177,6 +206,8 @@ public final class ReplicaSet implements LoopComponent {
       replica.getHealth().reportDamage(cause);
     } else if (loader.getGroups().contains(group)) {
       loader.reportDamage(group, cause);
+    } else if (superseded.getGroups().contains(group)) {
+      disk.getMarks().addMark(group, Kind.DAMAGED, () -> {});
     } else if (!deleter.getGroups().contains(group)) {
       deleter.deleteLater(group, disk.getStore().openReplica(group));
     }
@@ -185,7 +216,9 @@ public final class ReplicaSet implements LoopComponent {
   private void followPlacement(int group) {
     ReplicaDriver replica = replicasByGroup.get(group);
     if (replica == null) {
-      if (isListed(group) && !deleter.getGroups().contains(group)) {
+      if (isListed(group)
+          && !deleter.getGroups().contains(group)
+          && !superseded.getGroups().contains(group)) {
         loader.loadReplica(group);
       }
     } else if (isListed(group)) {

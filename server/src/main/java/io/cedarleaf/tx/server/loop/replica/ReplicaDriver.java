@@ -16,7 +16,6 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.loop.context.EntryMemory;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.context.LoopEvent;
-import io.cedarleaf.tx.server.loop.context.SupersededException;
 import io.cedarleaf.tx.server.loop.disk.LoopDisk;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
 import io.cedarleaf.tx.server.loop.disk.ReplicaMarks.Kind;
@@ -46,6 +45,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     FrameBatcher getFrameBatcher();
 
     IntentMemory getIntentMemory();
+
+    /** Closes replica, in whose group another process has taken over this node's ID. */
+    void handleSuperseded(ReplicaDriver replica);
 
     void sendSnapshot(ReplicaDriver replica, int targetId, long term);
 
@@ -495,8 +497,9 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
       health.reportDroppedEntry();
     }
     if (raft.isSuperseded()) {
-      context.countEvent(LoopEvent.PROCESS_SUPERSEDED);
-      throw new SupersededException(context.getNodeId(), group);
+      dirty = false;
+      host.handleSuperseded(this);
+      return;
     }
     if (wasRecovering && !raft.isRecovering()) {
       wasAdmitted = true;

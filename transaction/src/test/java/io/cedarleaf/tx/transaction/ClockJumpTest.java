@@ -124,6 +124,25 @@ class ClockJumpTest extends Scenario {
 
   @Test
   @DetectsMutation(
+      name = "lifetime-stale-report",
+      rule = "An old copy of the history is not extrapolated past a lag and its jump.")
+  void valueOutlivesJumpAfterALagThatItsShardHasNotLearned() {
+    cluster.advanceMillis(2_000);
+    Filter reports = network.hold(isCall(Call.BodyCase.GET_CLOCK_REPORT, ORACLE));
+    restartOracle(JUMP.negated());
+    cluster.advanceMillis(300_000, LONG_TICK_NANOS);
+    commit(HOME, put(KEY, OLD, ANY, Duration.ofSeconds(25)));
+    restartOracle(JUMP);
+    cluster.advanceMillis(5_000);
+    assertThat(read(KEY).getValue()).isEqualTo(OLD);
+
+    reports.release();
+    cluster.advanceMillis(25_000);
+    assertThat(read(KEY).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  @DetectsMutation(
       name = "expiry-skip-kept-values",
       rule = "The values that a jump keeps delay no later value's expiry.")
   void newValueExpiresBehindKeptValues() {

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClockHistory;
@@ -17,6 +19,13 @@ import java.util.List;
  */
 final class ClockHistoryClient {
   private static final long INTERVAL_MILLIS = 1_000;
+
+  /**
+   * A report is extrapolated for this long. Timestamps can fall behind the monotonic clock, so a
+   * longer estimate could pass the jump that ends their lag.
+   */
+  private static final long MAX_AGE_MILLIS = 2 * INTERVAL_MILLIS;
+
   private static final long RETRY_INTERVAL_MILLIS = 100;
   private static final long MAX_REPORT_LAG = 2 * Timestamps.toInterval(Timestamps.MAX_ORACLE_LEAD);
   private static final Call CALL =
@@ -92,9 +101,10 @@ final class ClockHistoryClient {
   }
 
   private long estimateReportTimestamp() {
-    return report.getTimestamp() == 0
-        ? 0
-        : report.getTimestamp() + Timestamps.toInterval(context.getNowNanos() - reportNanos);
+    long maxAgeNanos = MILLISECONDS.toNanos(MAX_AGE_MILLIS * context.getIntervalFactor());
+    // mutation lifetime-stale-report: replace `maxAgeNanos` with `Long.MAX_VALUE`
+    long ageNanos = Math.min(context.getNowNanos() - reportNanos, maxAgeNanos);
+    return report.getTimestamp() == 0 ? 0 : report.getTimestamp() + Timestamps.toInterval(ageNanos);
   }
 
   private boolean hasHistory() {

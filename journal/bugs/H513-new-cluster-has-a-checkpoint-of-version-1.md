@@ -1,4 +1,4 @@
-# H513: A new cluster of version 2 has a checkpoint of version 1 (open)
+# H513: A new cluster of version 2 had a checkpoint of version 1
 
 **Found by** seed 1089 of the simulation at `b7d8525e`, the only failure among seeds 451 to 4,450.
 
@@ -6,4 +6,7 @@ A node that was upgraded to the test release, which has dropped version 1, stopp
 
 **Cause,** from the trace. A cluster is founded with version 2 already *completed*, but each group starts at version 1 until its first leader raises it. A checkpoint of the first entry therefore has version 1. Release 0.9.0 supports both versions, so only its successor is affected.
 
-**Not fixed,** for lack of time, and there is no test. Left to try: found a cluster with the version active but not completed, so that the usual reports complete it.
+**Fix.** A group's first periodic checkpoint waits until the group has the completed version. Its entries before that hold no data, so any release can replay them.
+Founding a cluster with an incomplete version would have worked too, but every new cluster would then report an upgrade in progress.
+
+**Test.** `UpgradeTest#startsALaterReleaseOnANodeThatStoppedDuringTheFounding`, with the mutant `upgrade-first-checkpoint`.

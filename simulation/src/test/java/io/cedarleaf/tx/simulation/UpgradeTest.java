@@ -12,6 +12,7 @@ import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -244,6 +245,33 @@ class UpgradeTest extends ScriptedTest {
 
     assertThat(getEventCount("group_version_proposed")).isEqualTo(VERSION_PROPOSAL_COUNT);
     new ReplicaChecker(cluster).compareReplicas();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "upgrade-first-checkpoint",
+      rule = "A new cluster stores no checkpoint of a version before its first.")
+  void startsALaterReleaseOnANodeThatStoppedDuringTheFounding() {
+    cluster = new SimulatedCluster(ClusterConfig.create(3, 1), 1);
+    Predicate<SimulatedNode> hasAppliedOneEntry =
+        node ->
+            node.getReplicaStatuses().stream()
+                .anyMatch(status -> status.getGroup() == SHARD && status.getAppliedIndex() == 1);
+    cluster.runUntil(
+        () -> cluster.getNodes().stream().anyMatch(hasAppliedOneEntry), SETTLING_DURATION);
+    SimulatedNode node =
+        cluster.getNodes().stream().filter(hasAppliedOneEntry).findAny().orElseThrow();
+    MessageRule outage = cluster.getNetwork().dropMessages(_ -> true);
+    cluster.runFor(Duration.ofSeconds(35));
+    assertThat(node).matches(hasAppliedOneEntry);
+
+    node.kill();
+    node.installRelease(() -> new TestRelease(/* minVersion= */ OLD_VERSION));
+    node.start();
+    outage.stop();
+
+    cluster.waitUntilReady();
+    assertThat(node.isRunning()).isTrue();
   }
 
   private void startFourNodes() {

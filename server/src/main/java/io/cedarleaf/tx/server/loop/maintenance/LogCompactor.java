@@ -58,7 +58,7 @@ public final class LogCompactor implements LoopComponent {
     for (ReplicaDriver replica : replicas) {
       // The offset spreads the work of the groups over the interval.
       if ((tickNumber + replica.getGroup()) % CHECKPOINT_INTERVAL_TICKS == 0) {
-        replica.writeCheckpoint();
+        writeCheckpoint(replica);
       }
     }
     if (tickNumber % MAINTENANCE_INTERVAL_TICKS == 0) {
@@ -108,13 +108,21 @@ public final class LogCompactor implements LoopComponent {
         && replica.getRaft().getAppliedIndex() > replica.getRetention().getFlushedIndex();
   }
 
+  /** A new cluster has completed its first version before its groups have raised theirs. */
+  private void writeCheckpoint(ReplicaDriver replica) {
+    // mutation upgrade-first-checkpoint: replace condition with `true`
+    if (replica.getCheckpointIndex() > 0 || !replica.getVersion().precedesCompletedVersion()) {
+      replica.writeCheckpoint();
+    }
+  }
+
   private void flushStore() {
     flushing = true;
     lastFlushNanos = context.getNowNanos();
     lastFlushAppendedBytes = disk.getAppendedBytes();
     context.countEvent(LoopEvent.STORE_FLUSH);
     for (ReplicaDriver replica : replicas) {
-      replica.writeCheckpoint();
+      writeCheckpoint(replica);
       replica.getRetention().beginFlush(replica.getCheckpointIndex());
     }
     // A split leaves too little garbage for the collector to select the parents' files by itself.

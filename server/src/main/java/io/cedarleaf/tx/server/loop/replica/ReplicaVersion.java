@@ -43,6 +43,11 @@ public final class ReplicaVersion {
     return retention.getFlushedIndex() < applied.getIndex();
   }
 
+  /** Returns whether a later release could refuse the applied state. */
+  public boolean precedesCompletedVersion() {
+    return getAppliedVersion() < Upgrades.getCompletedVersion(context.getMap());
+  }
+
   /** A snapshot of a later version must wait until the loop has converted its files. */
   public boolean acceptsSnapshot(SnapshotMetadata metadata) {
     int version = extractVersion(metadata.getMembership());

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.cli.backup;
 
-import java.io.ByteArrayInputStream;
+import com.google.protobuf.ByteString;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,18 +19,18 @@ import java.util.concurrent.TimeoutException;
 final class MonitoredUpload {
   private static final int MAX_READ_BYTES = 16 << 10;
 
-  private final byte[] content;
+  private final ByteString content;
   private final Duration stallTimeout;
   private volatile long progressNanos = System.nanoTime();
 
-  MonitoredUpload(byte[] content, Duration stallTimeout) {
+  MonitoredUpload(ByteString content, Duration stallTimeout) {
     this.content = content;
     this.stallTimeout = stallTimeout;
   }
 
   InputStream openContent() {
-    // Unlike the array's own stream, this one transfers its content through read.
-    return new FilterInputStream(new ByteArrayInputStream(content)) {
+    // Unlike content's own stream, this one transfers its content through read.
+    return new FilterInputStream(content.newInput()) {
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
         progressNanos = System.nanoTime();

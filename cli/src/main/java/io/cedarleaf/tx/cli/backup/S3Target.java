@@ -1,12 +1,11 @@
 package io.cedarleaf.tx.cli.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.cli.common.CommandException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -52,6 +51,8 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
 
   /** An object has at most 10,000 parts, and so 156 GiB. */
   private static final int PART_BYTES = 16 << 20;
+
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   /** Exceeds the client's timeout of 30 s for each read, which bounds all other requests. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(45);
@@ -145,7 +146,7 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
                           .bucket(bucket)
                           .key(prefix + name)
                           .ifNoneMatch("*")
-                          .contentMD5(computeMd5(content.getBytes(UTF_8))),
+                          .contentMD5(computeMd5(ByteString.copyFromUtf8(content))),
                   RequestBody.fromString(content)));
     } catch (IOException exception) {
       if (hasFile(name)) {
@@ -199,9 +200,11 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
   }
 
   /** A bucket with Object Lock refuses an upload without a checksum. */
-  private static String computeMd5(byte[] content) {
+  private static String computeMd5(ByteString content) {
     try {
-      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(content));
+      MessageDigest digest = MessageDigest.getInstance("MD5");
+      content.asReadOnlyByteBufferList().forEach(digest::update);
+      return Base64.getEncoder().encodeToString(digest.digest());
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }
@@ -223,8 +226,10 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
   /** Sends a small file in one request, and a larger one in parts as it is written. */
   private final class Upload extends PendingFile {
     private final String name;
-    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private final List<CompletedPart> parts = new ArrayList<>();
+
+    /** A rope of small arrays, so that a part takes only its own size of the heap. */
+    private ByteString buffer = ByteString.EMPTY;
 
     /** Null unless an upload in parts is unfinished. */
     private @Nullable String uploadId;
@@ -240,8 +245,8 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
         if (buffer.size() == PART_BYTES) {
           uploadPart();
         }
-        int count = Math.min(length - written, PART_BYTES - buffer.size());
-        buffer.write(bytes, offset + written, count);
+        int count = Ints.min(length - written, PART_BYTES - buffer.size(), MAX_CHUNK_BYTES);
+        buffer = buffer.concat(ByteString.copyFrom(bytes, offset + written, count));
         written += count;
       }
     }
@@ -309,13 +314,12 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
     }
 
     private <T> T sendBuffer(BiFunction<RequestBody, String, T> request) throws IOException {
-      byte[] content = buffer.toByteArray();
-      String md5 = computeMd5(content);
-      var upload = new MonitoredUpload(content, STALL_TIMEOUT);
+      String md5 = computeMd5(buffer);
+      var upload = new MonitoredUpload(buffer, STALL_TIMEOUT);
       RequestBody body =
           RequestBody.fromContentProvider(
               upload::openContent, buffer.size(), "application/octet-stream");
-      buffer.reset();
+      buffer = ByteString.EMPTY;
       return upload.sendRequest(
           formatPath(name), () -> callStore(name, () -> request.apply(body, md5)));
     }

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.testing.Conditions;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -16,7 +17,8 @@ class MonitoredUploadTest {
 
   @Test
   void uploadThatThePeerDoesNotReadFailsAndClosesItsSocket() throws Exception {
-    var upload = new MonitoredUpload(new byte[CONTENT_BYTES], Duration.ofSeconds(1));
+    var upload =
+        new MonitoredUpload(ByteString.copyFrom(new byte[CONTENT_BYTES]), Duration.ofSeconds(1));
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var socket = new Socket(server.getInetAddress(), server.getLocalPort())) {
       assertThatThrownBy(
@@ -30,7 +32,8 @@ class MonitoredUploadTest {
 
   @Test
   void returnsTheResultOfACompleteUpload() throws Exception {
-    var upload = new MonitoredUpload(new byte[CONTENT_BYTES], Duration.ofMinutes(2));
+    var upload =
+        new MonitoredUpload(ByteString.copyFrom(new byte[CONTENT_BYTES]), Duration.ofMinutes(2));
 
     assertThat(
             upload.sendRequest(

@@ -9,7 +9,9 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.Server;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -64,6 +66,28 @@ class S3ChecksumTest {
     target.writeFile("large", "x".repeat(17 << 20));
 
     assertThat(uploads).hasSize(4);
+  }
+
+  @Test
+  void uploadBuffersOneCopyOfAPart() throws IOException {
+    System.setProperty("aws.accessKeyId", "test");
+    System.setProperty("aws.secretAccessKey", "test");
+    Target target = S3Target.openTarget("s3://bucket/backup", endpoint, "us-east-1");
+    target.writeFile("first", "loads the classes");
+    byte[] frame = new byte[100_000];
+    int frameCount = 160;
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    try (Target.PendingFile file = target.createFile("file")) {
+      for (int count = 0; count < frameCount; count++) {
+        file.write(frame);
+      }
+      file.publishFile();
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(frameCount * frame.length * 3L / 2);
   }
 
   @Test

@@ -1,4 +1,4 @@
-# H303: Renewals of a TTL take quadratic time to collect (open)
+# H303: Renewals of a TTL take quadratic time to collect
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,6 @@
 
 **Cause.** By reading, `KeySteps.writeRows` does not name the previous version of a value with a TTL, so the store lists a covering row instead of the replaced row. For each of those, `GarbageCollector.Sweep.findCoveredRows` passes all earlier versions or their deletion markers.
 
-**Open.** No fix was tried. **Test.** `SkippedRowsTest#collectsRenewalsOfTtlAsCheaplyAsOtherVersions`, an expected failure. Collecting 500 versions takes 18,560 cursor moves with a TTL, and 567 without. Its store has no deletion markers, which add to that.
+**Fix.** A value or a tombstone covers all older rows of its key, so a sweep searches only from the newest one in each list. That search ends with the key, and seeks past the markers of earlier lists as a gap. This also covers a key that is put and deleted repeatedly, and the lists that 0.8.0 has written. Naming the replaced row would have covered neither. [The design](../skipped-rows.md) has the options, the costs and the measurements at ten times the size.
+
+**Test.** `SkippedRowsTest#collectsRenewalsOfTtlAsCheaplyAsOtherVersions`. In the tester's script, the space is now free after 92 s, at 0.06 to 0.19 cores.

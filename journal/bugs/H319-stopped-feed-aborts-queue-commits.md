@@ -1,4 +1,4 @@
-# H319: A stopped feed makes transactions on a queue of keys abort (open)
+# H319: A stopped feed makes transactions on a queue of keys abort
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,8 @@
 
 **Cause.** By reading, `ShardState` keeps the tombstone horizon below every feed and staged condition, and `RangeScanner.scanForward` and `RecordReader.findWriteSince` visit each retained tombstone. The abort's message wrongly blames another transaction's intent.
 
-**Open.** No fix was tried. **Test.** `SkippedRowsTest#rangeCheckSkipsNoKeysThatStoppedFeedRetains`, an expected failure. It counts the cost, 6,003 cursor moves for 3,000 deleted keys, and does not reach the abort.
+**Fix.** Each replica summarizes runs of deleted keys, in the background after 256 deletions in a partition, and whenever a query passes them. A scan or a range check seeks past the summaries. The feed retains what it did before. A commit that times out during its own search now says so. [The design](../skipped-rows.md) has the options, the costs and the measurements at ten times the size.
+
+**What remains.** After a restart, the first scan passes the tombstones once, in pages of 1,000. A range check that comes before any scan can still time out then, but its retry continues where it ended.
+
+**Tests.** `SkippedRowsTest#rangeCheckSkipsNoKeysThatStoppedFeedRetains` and `#abortNamesRangeSearchThatOutlastsTimeout`, and `KeySummaryTest`. In the tester's script, the first scan now takes one page and 0.2 s, and the commit 0.1 s.

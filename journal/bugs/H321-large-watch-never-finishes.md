@@ -1,4 +1,4 @@
-# H321: A watch of a very large range always gets `UNAVAILABLE` (open)
+# H321: A watch of a very large range always gets `UNAVAILABLE`
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `WatchTable.ShardWatches.finishRead` follows all empty pages within one timeout. At its end, `tick` discards the cursor instead of returning the last empty page, so every resend starts again.
 
-**Open.** No fix was tried. **Test.** `SkippedRowsTest#watchIsAnsweredIfItsPagesTakeLongerThanOneTimeout`, an expected failure. Slow pages in virtual time stand for the size.
+**Fix.** At its timeout, the watch returns its last empty page, whose cursor the client follows. The pages also leave summaries of the unchanged keys, so each later read of the watch passes only the runs that were written. [The design](../skipped-rows.md) has the options, the costs and the measurements at ten times the size.
+
+**Tests.** `SkippedRowsTest#watchIsAnsweredIfItsPagesTakeLongerThanOneTimeout` and `KeySummaryTest`. In the tester's script, the first watch now finds the change.

@@ -1,4 +1,4 @@
-# H322: A reverse scan of a hot counter's partition is slow (open)
+# H322: A reverse scan of a hot counter's partition is slow
 
 **Found by** an independent tester, a model.
 
@@ -6,4 +6,6 @@
 
 **Cause.** By reading, `RangeScanner.scanBackward` reaches a key from its oldest end, so one seek passes the deletion marker of every collected add. No deletion by a user is needed, unlike in [H304](H304-deleted-range-stalls-scans.md).
 
-**Open.** No fix was tried. **Test.** `DeletionMarkerScanTest#reverseScanPassesFewMarkersOfCollectedAdds`, an expected failure. One page passes all 10,000 markers. It keeps them in the memtable, so a fix by compaction must adapt it.
+**Fix.** That of H304: the collector records the markers as a gap, which the scan seeks past. A reverse scan also ends with its range, so it no longer steps into the preceding key. [The design](../skipped-rows.md) has the options, the costs and the measurements at ten times the size.
+
+**Test.** `DeletionMarkerScanTest#reverseScanPassesFewMarkersOfCollectedAdds`. In the tester's script, the median at ten scans a second is now 18 ms, for both shards.

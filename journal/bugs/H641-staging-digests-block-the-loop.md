@@ -17,8 +17,8 @@ Four transactions in each row, on three nodes of a saturated machine. The runs d
 | The steps | Staging fixed | 7.6, 9.7, 9.2, 13.0 | 5, 18, 8, 21 |
 | The steps | After | 8.1, 8.9, 7.3, 5.9 | 0 |
 
-**What remains.** By reading, the loop still digests the repeated steps of a commit that arrives before their staging has finished.
+**The last case.** The loop still digested the repeated steps of a commit that arrived before their staging had finished, since the decision was made at its arrival. It is now made where the digests are needed, after every wait. No real cluster was run for this case.
 
-**Cost.** A round trip to a worker for each 2 MiB. A large commit that repeats staged steps holds a copy of them until they are digested. A small staging request allocates a few more lists, and a commit looks up its open record once more.
+**Cost.** A round trip to a worker for each 2 MiB. A large commit that repeats staged steps holds a copy of them until they are digested. A small staging request allocates a few more lists.
 
-**Tests.** `ProducedSizeTest.largeStagedStepsAreDigestedOffTheLoop` and `repeatedStagedStepsAreDigestedOffTheLoop`.
+**Tests.** `ProducedSizeTest.largeStagedStepsAreDigestedOffTheLoop`, `repeatedStagedStepsAreDigestedOffTheLoop` and `commitThatOvertakesItsStagingIsDigestedOffTheLoop`.

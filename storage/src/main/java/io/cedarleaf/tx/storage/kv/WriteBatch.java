@@ -268,7 +268,7 @@ public final class WriteBatch {
   }
 
   /** Returns the first {@link Table#PREFIX_BYTES} of the key, which must have that many. */
-  long getKeyPrefix(int position) {
+  public long getKeyPrefix(int position) {
     return buffer.getLong(getKeyOffset(position), BIG_ENDIAN);
   }
 

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,8 +210,8 @@ final class GarbageCollector {
 
     private int coveringRowIndex;
 
-    /** The last data row that the previous step has deleted. */
-    private byte @Nullable [] deletedRow;
+    /** Where the previous step has left deletion markers. */
+    private List<byte[]> deletedRows = List.of();
 
     private byte @Nullable [] resumeKey;
 
@@ -221,18 +222,35 @@ final class GarbageCollector {
 
     /** Returns a bounded number of deletes; none at the end of the pass. */
     WriteBatch findDeletes(View view) throws IOException {
-      if (deletedRow != null) {
+      for (byte[] row : deletedRows) {
         // mutation collection-records-gap: delete statement
-        passMarkers(view.getCursor(Table.DATA), deletedRow);
-        deletedRow = null;
+        passMarkers(view.getCursor(Table.DATA), row);
       }
       WriteBatch deletes = findNextDeletes(view);
-      int lastPosition = -1;
-      for (int next = 0; next < deletes.getSizeBytes(); next = deletes.getNextPosition(next)) {
-        lastPosition = deletes.getTable(next) == Table.DATA ? next : lastPosition;
-      }
-      deletedRow = lastPosition < 0 ? null : deletes.copyKey(lastPosition);
+      deletedRows = sampleDataRows(deletes);
       return deletes;
+    }
+
+    /**
+     * Returns the last data row of deletes, preceded by the first of its run in one prefix. A run
+     * is cheaper to pass from its start.
+     */
+    private static List<byte[]> sampleDataRows(WriteBatch deletes) {
+      int first = -1;
+      int last = -1;
+      for (int next = 0; next < deletes.getSizeBytes(); next = deletes.getNextPosition(next)) {
+        if (deletes.getTable(next) == Table.DATA) {
+          boolean continuesRun =
+              last >= 0 && deletes.getKeyPrefix(next) == deletes.getKeyPrefix(last);
+          first = continuesRun ? first : next;
+          last = next;
+        }
+      }
+      return IntStream.of(first, last)
+          .filter(position -> position >= 0)
+          .distinct()
+          .mapToObj(deletes::copyKey)
+          .toList();
     }
 
     /** Extends the gap around row by one step's markers, so that no read meets those of many. */

@@ -323,6 +323,8 @@ public final class ReplicaMarks {
     replicasByGroup.forEach(
         (group, replica) -> {
           for (Kind kind : Kind.values()) {
+            // mutation rollback-dormant-mark: replace `!replica.getRaft().hasParticipated()` with
+            // `true`
             boolean applies =
                 switch (kind) {
                   case NEW, ADDED, COPIED, QUARANTINED, INCONSISTENT -> true;

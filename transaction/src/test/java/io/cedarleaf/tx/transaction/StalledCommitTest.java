@@ -129,14 +129,12 @@ class StalledCommitTest extends Scenario {
       name = "memory-awaited-shard-calls",
       rule = "Few commits wait for an unresponsive shard without one of its credits.")
   void admitsAHealthyCommitWhileManySmallStagedCommitsWait() {
-    PendingResponse healthy = startCommitAfterStalledCommits(/* isStaged= */ true);
-
-    healthy.awaitCommit();
+    awaitHealthyCommit(stallCommits(/* isStaged= */ true));
   }
 
   @Test
   void admitsAHealthyCommitWhileManySmallInlineCommitsWait() {
-    startCommitAfterStalledCommits(/* isStaged= */ false).awaitCommit();
+    awaitHealthyCommit(stallCommits(/* isStaged= */ false));
   }
 
   @Test
@@ -156,11 +154,11 @@ class StalledCommitTest extends Scenario {
     }
     home.releaseCommits();
 
-    startHealthyCommit(gateway).awaitCommit();
+    awaitHealthyCommit(gateway);
   }
 
   /** Stalls as many commits on one gateway as the maximum credits of a shard. */
-  private PendingResponse startCommitAfterStalledCommits(boolean isStaged) {
+  private TestNode stallCommits(boolean isStaged) {
     Step step = add(OTHER_KEY, 1);
     List<TransactionId> stalledIds =
         Stream.generate(() -> createId(HOME)).limit(MAX_CREDITS).toList();
@@ -180,7 +178,13 @@ class StalledCommitTest extends Scenario {
       var commit = createCommit(stalledId, isStaged ? createReference(step) : step, add(KEY, 1));
       var _ = submit(gateway, commit.setTimeoutMillis(15_000));
     }
-    return startHealthyCommit(gateway);
+    return gateway;
+  }
+
+  /** Also checks the backlog that the silent shard would get at its return. */
+  private void awaitHealthyCommit(TestNode gateway) {
+    startHealthyCommit(gateway).awaitCommit();
+    assertThat(gateway.service.getRequestCount()).isLessThanOrEqualTo(MAX_CREDITS / 2);
   }
 
   private PendingResponse startHealthyCommit(TestNode gateway) {

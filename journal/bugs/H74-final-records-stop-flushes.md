@@ -17,7 +17,7 @@
 
 **Cost.** Outcomes are rewritten more often: in a tester's run, their compactions wrote 465 MiB, against 138 MiB before. After an upgrade, the old runs are merged in the background.
 
-## Open: a regression in the urgent compaction of the outcomes
+## A regression in the urgent compaction of the outcomes
 
 **Found by** an independent tester of the storage fixes, a model, on a real process.
 
@@ -25,6 +25,17 @@
 
 **Cause.** Deletions in `data` gave every table the urgent options. Each flush then rewrote the base level of `final_records`, which freed nothing.
 
-**Failed attempt.** That table got the urgent options only while the space for its own level 0 blocked deletions. In one run with 66 MiB free, it wrote 54 MiB in the last 50 s, against 186 and 215. But the node refused 2,600 of 180,000 commits with `DISK_FULL`, against none in two runs, so the change was reverted. The probable cause is that a larger level 0 counts against the reserve. Not tried: urgency once that level 0 nearly exhausts the space above the reserve.
+**Failed attempt.** That table got the urgent options only while the space for its own level 0 blocked deletions. In one run with 66 MiB free, it wrote 54 MiB in the last 50 s, against 186 and 215. But the node refused 2,600 of 180,000 commits with `DISK_FULL`, against none in two runs, so the change was reverted. The probable cause is that a larger level 0 counts against the reserve.
 
-**Test.** `CompactionSpaceTest#keepsTheTriggerOfFinalRecordsIfOnlyDataHasDeletions` is the expected failure.
+**Fix.** With deletions in `data`, that table also gets the urgent options once the space for its level 0 would leave less than 1.25 reserves. So it is compacted just before it would stop new data.
+
+One node on 400 MiB took about 700 overwrites/s for 150 s, after 80,000 commits. Each cell is one run, and the four ran together on a busy machine:
+
+| Free space | Written for `final_records`, before | After | `DISK_FULL`, before | After |
+|---|---:|---:|---:|---:|
+| 66 MiB | 250 MiB | 35 MiB | 0 | 0 |
+| 58 MiB | 221 MiB | 87 MiB | 4,449 | 5,609 |
+
+With 58 MiB, which is 18 above the reserve, both versions refuse 4 to 5% of the commits. The tester's rate of 3,000/s was not repeated.
+
+**Test.** `CompactionSpaceTest#keepsTheTriggerOfFinalRecordsIfOnlyDataHasDeletions`, an expected failure before, with the mutation `disk-full-final-records-urgency`.

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.file.LogDirectory;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.rocksdb.ColumnFamilyHandle;
@@ -31,6 +32,8 @@ final class CompactionSpace {
   /** The base level can reach about this multiple of its target size during fast writes. */
   private static final int BASE_LEVEL_BACKLOG_FACTOR = 4;
 
+  private static final int FINAL_RECORDS_INDEX = 2;
+
   private record Family(
       ColumnFamilyHandle handle,
       MutableColumnFamilyOptions normalOptions,
@@ -42,7 +45,7 @@ final class CompactionSpace {
   private final List<Family> families = new ArrayList<>();
   private final LogDirectory directory;
   private final LongSupplier otherPendingOutputBytes;
-  private boolean urgent;
+  private final BitSet urgentFamilies = new BitSet();
   private boolean stopped;
   private volatile boolean nearlyFull;
   private volatile long level0CompactionBytes;
@@ -50,8 +53,9 @@ final class CompactionSpace {
   private volatile long liveFileBytes;
 
   /**
-   * The deletions in the first of leveledFamilies make compaction urgent. otherPendingOutputBytes
-   * sums {@link #getPendingOutputBytes} of the disk's other databases.
+   * The deletions in the first of leveledFamilies make compaction urgent. They free nothing in the
+   * third, the final records. otherPendingOutputBytes sums {@link #getPendingOutputBytes} of the
+   * disk's other databases.
    */
   CompactionSpace(
       RocksDB database,
@@ -94,16 +98,22 @@ final class CompactionSpace {
     long reserveBytes = DiskBudget.computeReserveBytes(directory);
     long availableBytes = directory.getAvailableBytes();
     nearlyFull = availableBytes < Use.SLACK.computeFloorBytes(reserveBytes);
-    boolean needed =
-        nearlyFull
-            && (hasManyDeletions(listLevels(families.getFirst()))
-                || isBlockingDeletions(availableBytes, reserveBytes));
-    if (needed != urgent) {
-      // A file above the last level is compacted once its oldest row is older than the TTL.
-      for (Family family : families) {
+    boolean isBlocking = nearlyFull && isBlockingDeletions(availableBytes, reserveBytes);
+    boolean hasDeletions = nearlyFull && hasManyDeletions(listLevels(families.getFirst()));
+    for (int index = 0; index < families.size(); index++) {
+      Family family = families.get(index);
+      // mutation disk-full-final-records-urgency: replace `index != FINAL_RECORDS_INDEX` with
+      // `true`
+      boolean needed =
+          isBlocking
+              || (hasDeletions
+                  && (index != FINAL_RECORDS_INDEX
+                      || isCrowdingNewData(family, availableBytes, reserveBytes)));
+      if (needed != urgentFamilies.get(index)) {
+        // A file above the last level is compacted once its oldest row is older than the TTL.
         database.setOptions(family.handle, needed ? family.urgentOptions : family.normalOptions);
+        urgentFamilies.set(index, needed);
       }
-      urgent = needed;
     }
   }
 
@@ -204,6 +214,13 @@ final class CompactionSpace {
     return level0CompactionBytes > 0
         && availableBytes >= Use.COLLECTION.computeFloorBytes(reserveBytes)
         && availableBytes - level0CompactionBytes < Use.DELETIONS.computeResumeBytes(reserveBytes);
+  }
+
+  /** Returns whether the space for compacting level 0 of family may soon stop new data. */
+  private boolean isCrowdingNewData(Family family, long availableBytes, long reserveBytes)
+      throws RocksDBException {
+    return availableBytes - estimateLevel0CompactionBytes(family)
+        < Use.NEW_DATA.computeResumeBytes(reserveBytes);
   }
 
   private static boolean hasManyDeletions(List<LevelMetaData> levels) {

@@ -8,7 +8,6 @@ import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -184,6 +183,9 @@ class CompactionSpaceTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-final-records-urgency",
+      rule = "Deletions of data do not make each flush rewrite the outcomes.")
   void keepsTheTriggerOfFinalRecordsIfOnlyDataHasDeletions(@TempDir Path path) throws Exception {
     RocksDB.loadLibrary();
     var disk = new MemoryDirectory();
@@ -206,13 +208,14 @@ class CompactionSpaceTest {
       assertThat(database.getOptions().level0FileNumCompactionTrigger()).isOne();
       assertThat(database.getOptions(metadata).level0FileNumCompactionTrigger()).isOne();
       int triggerFileCount = database.getOptions(finalRecords).level0FileNumCompactionTrigger();
-      KnownBug.expectFailure(
-          "H74",
-          "trigger of final records",
-          () ->
-              assertThat(triggerFileCount)
-                  .as("trigger of final records")
-                  .isEqualTo(options.level0FileNumCompactionTrigger()));
+      assertThat(triggerFileCount)
+          .as("trigger of final records")
+          .isEqualTo(options.level0FileNumCompactionTrigger());
+
+      // With 1.2 reserves left, its level 0 must not take the space of new data.
+      disk.setForeignBytes(CAPACITY_BYTES / 100 * 88);
+      compaction.updateOptions();
+      assertThat(database.getOptions(finalRecords).level0FileNumCompactionTrigger()).isOne();
     }
   }
 

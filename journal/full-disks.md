@@ -61,12 +61,13 @@ Refusing by the worst voter made one disk an outage of all its shards ([H840](bu
 | Ignore a full voter while the others have a minute left | Not built. It needs no new field, but the time depends on the write rate, so a burst would bring the refusals back |
 | Ignore it while a majority has two reserves available | Built. Disks that fill together behave as before |
 
-Continuing had four consequences, all found by reading:
+Continuing had five consequences, all found by reading:
 
 | Consequence | Rule |
 |---|---|
 | An exhausted follower took every record below 4 KiB, since its shard refused writes. Small saves would now fill it | While the shard continues, every data entry counts against the allowance, and as at least one block |
 | The leader would resend 4 MiB of dropped entries after each heartbeat | One message every 2 s |
+| A disk with no time left would expire every lagging feed and fail every backup, for as long as it stays full | Once it is below its reserve and ignored, it limits no history. On its way there, it still does |
 | The follower answers heartbeats, so the leader kept its log for it up to the size limit | It retains the log no longer than a dead node |
 | A follower that is full of its own data never receives the deletes | The snapshot that follows the truncation erases its rows first. An offer holds one of the sender's four transfers for 30 s, so it is repeated only every 5 minutes while the disk stays exhausted |
 

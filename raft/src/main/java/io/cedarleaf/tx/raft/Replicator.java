@@ -176,6 +176,7 @@ final class Replicator {
 
   /** Returns whether the peer cannot store the committed log before its disk has more space. */
   boolean lacksSpaceForBacklog() {
+    // mutation raft-full-disk-demotion: replace `isBehindOnFullDisk()` with `false`
     return isBehindOnFullDisk() && (isDroppingEntries() || needsSnapshot());
   }
 

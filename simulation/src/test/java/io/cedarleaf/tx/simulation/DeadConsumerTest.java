@@ -79,6 +79,23 @@ class DeadConsumerTest extends ScriptedTest {
     assertThat(remainingBytes / (10L * VALUE.size())).as("remaining seconds").isBetween(45L, 60L);
   }
 
+  @Test
+  @DetectsMutation(
+      name = "retention-ignored-disk",
+      rule = "A full disk that its shard continues without expires no feed.")
+  void feedOutlivesTheOnlyFullDisk() {
+    startCluster(3, 1);
+    cluster.waitFor(
+        client.getFeeds().create(CreateFeedRequest.newBuilder().setName("dead").build()));
+    cluster.runFor(SECOND.multipliedBy(150));
+
+    FullDiskTest.setAvailablePercent(cluster.getNode(2), 8);
+    cluster.runFor(SECOND.multipliedBy(10));
+
+    overwriteNote();
+    assertThat(getFeed().getState()).isEqualTo(FeedState.FEED_STATE_ACTIVE);
+  }
+
   private long overwriteNote() {
     Response response = execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY)));
     assertCommitted(response);

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.server.loop.disk.DiskSpaceMonitor;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,24 @@ public final class GroupSpace {
   /** Returns whether the group accepts new data although this node is short of space. */
   public boolean isOwnShortageIgnored() {
     return hasSpareMajority && monitor.getSpace() != DiskSpace.DISK_SPACE_AVAILABLE;
+  }
+
+  /** See {@link ReplicatedLog#getRemainingDiskSeconds}. A disk that is ignored costs no history. */
+  int getRemainingSeconds() {
+    PeerReports reports = replica.getPeerReports();
+    // mutation retention-ignored-disk: replace `!hasSpareMajority` with `true`
+    return replica.getVoterIds().stream()
+        .filter(nodeId -> reports.hasCurrentReport(nodeId, context.getNowNanos()))
+        .map(reports::getReport)
+        .filter(ReplicaReport::getRetentionSpaceLow)
+        .filter(
+            report -> !hasSpareMajority || report.getDiskSpace() == DiskSpace.DISK_SPACE_AVAILABLE)
+        .mapToInt(ReplicaReport::getRemainingDiskSeconds)
+        .reduce(
+            isOwnShortageIgnored()
+                ? ReplicatedLog.AMPLE_DISK_SECONDS
+                : monitor.getRemainingSeconds(),
+            Math::min);
   }
 
   /** Returns the limit on the writes that this replica accepts as leader, or null. */

@@ -363,12 +363,7 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
 
   @Override
   public int getRemainingDiskSeconds() {
-    return getVoterIds().stream()
-        .filter(nodeId -> peerReports.hasCurrentReport(nodeId, context.getNowNanos()))
-        .map(peerReports::getReport)
-        .filter(ReplicaReport::getRetentionSpaceLow)
-        .mapToInt(ReplicaReport::getRemainingDiskSeconds)
-        .reduce(disk.getSpaceMonitor().getRemainingSeconds(), Math::min);
+    return space.getRemainingSeconds();
   }
 
   @Override

@@ -187,6 +187,8 @@ final class ShardLeader {
         this::inheritIntent,
         () -> {
           serving = true;
+          // The settler sends nothing before this.
+          leadership.requestTurnEnd();
           resolver.resumeResolutions();
         });
   }
@@ -397,7 +399,11 @@ final class ShardLeader {
     }
     reader.finishTurn();
     leadership.recentWrites.finishTurn();
-    validator.settler.finishTurn();
+    // A resolution could fold a counter above the add of an intent that is not inherited yet.
+    // mutation intent-settlement-after-claims: replace condition with `true`
+    if (serving) {
+      validator.settler.finishTurn();
+    }
     validator.keys.finishTurn();
   }
 }

@@ -53,6 +53,31 @@ class StrandedRangeTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "intent-claims-in-steps",
+      rule =
+          "A new leader claims the keys of many intents in several turns, and serves after that.")
+  @DetectsMutation(
+      name = "intent-settlement-after-claims",
+      rule = "A new leader settles no intent before it has inherited all.")
+  void newLeaderInheritsIntentsInSeveralTurns() {
+    holdResolutions(PARTICIPANT);
+    commit(OTHER, createLongKeyPuts("long/", 256 << 10));
+    commit(OTHER, add(KEY, 1));
+    participant.replicas.forEach(replica -> replica.holdLoads("computeInBackground"));
+    long requestCount = cluster.getEventCount(Event.SETTLE_REQUEST);
+    participant.replaceLeader();
+
+    PendingResponse pending = startRead(KEY);
+    cluster.advanceMillis(200);
+
+    assertThat(pending.isDone()).isFalse();
+    assertThat(cluster.getEventCount(Event.SETTLE_REQUEST)).isEqualTo(requestCount);
+    participant.getLeader().releaseLoads();
+    assertThat(pending.awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
   void waitingRangeCheckVisitsOneStrandedKeyPerTry() {
     PendingResponse write = startCommit(OTHER, checkRange(KEY.getPartition(), "", takeSnapshot()));
     cluster.advanceMillis(2_000);

@@ -35,6 +35,9 @@ public final class IntentTable {
 
   static final int STATE_TABLE = 8;
 
+  /** A new leader that claimed the keys of all intents in one turn could miss its heartbeats. */
+  private static final int MAX_CLAIMED_BYTES_PER_TURN = 128 << 10;
+
   /** The log position of the effects is local to this process, so no checkpoint includes it. */
   private static final int LOG_POSITION_OFFSET = 0;
 
@@ -82,15 +85,17 @@ public final class IntentTable {
 
   /** Visits the intents in log order. The effects of an evicted one only name its first keys. */
   public void forEachIntent(Visitor visitor) {
-    visitRows(rows.copyRows(), visitor);
+    visitRows(sortRows(rows.copyRows()), visitor);
   }
 
   /**
    * Visits the intents in log order, with all effects, of which those of an evicted intent lack
-   * their values. Runs callback in the same task. No intent may be added or resolved meanwhile.
+   * their values. Many take several tasks, of which the last runs callback. No intent may be added
+   * or resolved meanwhile.
    */
   public void loadClaims(BooleanSupplier isActive, Visitor visitor, Runnable callback) {
-    if (evictedCount == 0) {
+    long sizeBytes = rows.copyRows().stream().mapToLong(UnsafeBuffer::capacity).sum();
+    if (evictedCount == 0 && sizeBytes <= MAX_CLAIMED_BYTES_PER_TURN) {
       forEachIntent(visitor);
       callback.run();
       return;
@@ -106,6 +111,10 @@ public final class IntentTable {
         claimRows.add(decodeRow(view.encodeWithoutValues()));
       }
     }
+    if (evictedKeys.isEmpty()) {
+      visitRowsInSteps(sortRows(claimRows), isActive, visitor, callback);
+      return;
+    }
     store.loadStateRows(
         stored ->
             Optional.of(stored)
@@ -116,16 +125,45 @@ public final class IntentTable {
             verifyLoadedCount(loadedRows.size(), evictedKeys.size());
             // mutation intent-eviction-claims: delete statement
             loadedRows.forEach(row -> claimRows.add(decodeRow(row.value())));
-            visitRows(claimRows, visitor);
-            callback.run();
+            visitRowsInSteps(sortRows(claimRows), isActive, visitor, callback);
           }
         });
   }
 
-  private void visitRows(List<UnsafeBuffer> visitedRows, Visitor visitor) {
-    visitedRows.forEach(IntentTable::verifyRow);
-    visitedRows.sort(Comparator.comparingLong(row -> wrapRow(row).getLogIndex()));
-    for (UnsafeBuffer row : visitedRows) {
+  private List<UnsafeBuffer> sortRows(List<UnsafeBuffer> unsortedRows) {
+    unsortedRows.sort(Comparator.comparingLong(row -> wrapRow(row).getLogIndex()));
+    return unsortedRows;
+  }
+
+  /** The table must not own sortedRows. */
+  private void visitRowsInSteps(
+      List<UnsafeBuffer> sortedRows, BooleanSupplier isActive, Visitor visitor, Runnable callback) {
+    int count = 0;
+    // mutation intent-claims-in-steps: delete `&& sizeBytes < MAX_CLAIMED_BYTES_PER_TURN`
+    for (long sizeBytes = 0;
+        count < sortedRows.size() && sizeBytes < MAX_CLAIMED_BYTES_PER_TURN;
+        count++) {
+      sizeBytes += sortedRows.get(count).capacity();
+    }
+    visitRows(sortedRows.subList(0, count), visitor);
+    if (count == sortedRows.size()) {
+      callback.run();
+      return;
+    }
+    List<UnsafeBuffer> remainingRows = sortedRows.subList(count, sortedRows.size());
+    // The round trip lets the loop end its turn, and is far shorter than a tick.
+    store.computeInBackground(
+        () -> remainingRows,
+        nextRows -> {
+          if (isActive.getAsBoolean()) {
+            visitRowsInSteps(nextRows, isActive, visitor, callback);
+          }
+        });
+  }
+
+  private void visitRows(List<UnsafeBuffer> sortedRows, Visitor visitor) {
+    for (UnsafeBuffer row : sortedRows) {
+      verifyRow(row);
       visitor.visitIntent(wrapRow(row).getLogIndex(), view.getCommand(), view.getEffects());
     }
     view.clear();

@@ -6,10 +6,8 @@
 
 **Cause.** By reading, only reruns have a bounded queue. `Validation.waitForBlockers` queues any number of blind writers, and `CreditQueue.extendCredits` keeps admitting them, since no loop is congested.
 
-**Fix.** A validation that still waits in a key's queue shortly before its deadline gets `OVERLOADED` with `contended_key`. That needs evidence of contention: the key has been written since the wait began, and others wait too. So the wait for a stalled disk or a dead home still ends as `UNAVAILABLE`.
+**Fix.** `WriterQueues` counts a key's waiting writers without a condition, and measures the time between its writes. A new one gets `OVERLOADED` with `contended_key` if it would wait for over half of its timeout. That needs two recent writes as evidence, so the wait for a stalled disk or a dead home still ends as `UNAVAILABLE`. The first fix, a refusal shortly before the deadline, [was worse than the bug](P900-late-refusal-becomes-unknown.md).
 
-A refusal on arrival would be quicker, but needs the rate of the key, which a first burst has not shown yet. Any fixed length would refuse bursts that commit in time today. That was not built.
+**Test.** `BlindWriterOverloadTest` was the expected failure, with 452 aborts of 500 puts.
 
-**Test.** `BlindWriterOverloadTest` was the expected failure, with 452 aborts of 500 puts. The tester's runs were not repeated.
-
-**Cost.** A write that would have got its turn in the last second of its timeout is refused. Each tick visits the waiting validations.
+**Cost.** A burst that would have committed in the second half of its timeout is partly refused. Writers that arrive before the key's rate is known can still time out.

@@ -20,7 +20,7 @@ class BlindWriterOverloadTest extends Scenario {
 
   @Test
   @DetectsMutation(
-      name = "queue-timeout-refusal",
+      name = "queue-full-refusal",
       rule = "A writer that cannot get its turn in time is refused.")
   void refusesExcessWritesInsteadOfAbortingThem() {
     TestNode gateway = cluster.addGateway(OPTIONS);
@@ -41,6 +41,11 @@ class BlindWriterOverloadTest extends Scenario {
         outcomes.stream()
             .filter(outcome -> outcome.getReason() == AbortReason.ABORT_REASON_UNAVAILABLE)
             .count();
+    assertThat(writes)
+        .noneMatch(
+            write ->
+                write.awaitResponse().hasOutcome()
+                    && write.awaitResponse().getOutcome().getStatus() == TransactionStatus.UNKNOWN);
     assertThat(abortCount).as("aborts as UNAVAILABLE").isLessThan(WRITE_COUNT / 20);
     assertThat(writes)
         .anyMatch(write -> write.awaitResponse().getRefusal().getContendedKey().equals(KEY));

@@ -193,6 +193,25 @@ class DeadShardIsolationTest extends Scenario {
     assertThat(response.hasReadResult()).as("%s", response).isTrue();
   }
 
+  @Test
+  @DetectsMutation(
+      name = "stall-cheap-resume",
+      rule = "A large validation does not start over while its intent stays.")
+  void largeBlockedCommitDoesNotStartOver() {
+    strandIntents(put(KEY, OLD, ANY));
+    Step[] steps =
+        IntStream.range(0, 100)
+            .mapToObj(
+                index -> put(index == 0 ? KEY : key(KEY.getPartition(), "other" + index), NEW, ANY))
+            .toArray(Step[]::new);
+    startCommit(PARTICIPANT, steps);
+    long blockedCount = cluster.getEventCount(Event.VALIDATION_BLOCKED);
+
+    cluster.advanceMillis(3_000);
+
+    assertThat(cluster.getEventCount(Event.VALIDATION_BLOCKED)).isEqualTo(blockedCount);
+  }
+
   private void strandIntents(Step... steps) {
     home.holdCommits();
     startCommit(id, steps);

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +38,23 @@ class FeedShardOutageTest extends Scenario {
     assertThat(response.hasFeedPage()).as("%s", response).isTrue();
     cluster.advanceMillis(15_000);
     startPage().awaitRefusal(RefusalCode.FEED_EXPIRED);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "feed-grace-after-oracle-outage",
+      rule = "An outage of the oracle restarts a feed's grace period.")
+  void consumerHasTimeToCatchUpAfterOutageOfOracle() {
+    var creation = CreateFeedRequest.newBuilder().setName(NAME).setMaxLagSeconds(60);
+    submit(Request.newBuilder().setCreateFeed(creation)).awaitResponse();
+    cluster.advanceMillis(70_000);
+    TestNetwork.Filter outage = network.hold(TestNetwork.isTo(oracle.getLeader()));
+    cluster.advanceMillis(33_000);
+    outage.remove();
+
+    cluster.advanceMillis(25_000);
+
+    assertThat(startPage().awaitResponse().hasFeedPage()).isTrue();
   }
 
   private PendingResponse startPage() {

@@ -17,6 +17,9 @@ public final class FeedExpirer {
   /** The time to catch up after an outage of any shard, during which no consumer could advance. */
   private static final long GRACE_MILLIS = 30_000;
 
+  /** Each check needs a new timestamp, so a longer interval shows an outage of the oracle. */
+  private static final long MAX_CHECK_INTERVAL_MILLIS = 4_000;
+
   private final Leadership leadership;
   private final FeedTable table;
   private final FeedExpirySender expirySender;
@@ -26,6 +29,9 @@ public final class FeedExpirer {
 
   /** Null unless a feed is above its maximum lag. */
   private @Nullable ShardSurvey survey;
+
+  /** The latest time for the next call of expireFeeds without such an outage. */
+  private long nextCheckNanos;
 
   /** The creations and deletions that are proposed, and not applied yet. */
   private int pendingChangeCount;
@@ -59,9 +65,15 @@ public final class FeedExpirer {
   /** Expires the feeds that hold the horizon for too long, or on a disk that has no room for it. */
   public void expireFeeds(long oracleTimestamp) {
     // mutation feed-grace-after-outage: replace condition with `false`
-    if (survey != null && survey.hasFoundOutage()) {
+    // mutation feed-grace-after-oracle-outage: delete `||
+    // leadership.context.hasPassed(nextCheckNanos)`
+    if (survey != null
+        && (survey.hasFoundOutage() || leadership.context.hasPassed(nextCheckNanos))) {
       expiryNanosByName = Map.of();
     }
+    nextCheckNanos =
+        leadership.context.getDeadlineNanos(
+            MAX_CHECK_INTERVAL_MILLIS * leadership.context.getIntervalFactor());
     Map<String, Long> deadlines = new HashMap<>();
     for (FeedRecord feed : table.listActiveFeeds()) {
       int maxLagSeconds = feed.getOptions().getMaxLagSeconds();

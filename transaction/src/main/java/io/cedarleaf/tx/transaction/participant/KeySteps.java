@@ -46,8 +46,8 @@ final class KeySteps {
   private long oldestSnapshot;
   private boolean hasTrim;
 
-  /** The key's version when the validation began to wait. */
-  private long waitStartVersion;
+  /** Whether the {@link WriterQueues} count this as a waiting writer of key. */
+  boolean isQueued;
 
   /** Created when it is first needed, after the last step. */
   private @Nullable LogTrim trim;
@@ -107,20 +107,6 @@ final class KeySteps {
   /** Returns whether another write of the key can make these steps conflict. */
   boolean hasCondition() {
     return hasCondition;
-  }
-
-  void startWait() {
-    waitStartVersion = key.version;
-  }
-
-  /**
-   * Returns whether others have written the key one after another since startWait, and more wait.
-   */
-  boolean isContended() {
-    // One use is this validation's, and one that of the write in progress.
-    return key.version > waitStartVersion
-        && key.getUseCount() > 2
-        && getRequiredAccess() == Access.EXCLUSIVE;
   }
 
   Access getAccess() {

@@ -66,7 +66,7 @@ public final class RerunQueue {
   private static final long MAX_TURN_NANOS = 400_000_000;
 
   /** How far the oracle timestamps of a rerun's home may be ahead of those of this busy shard. */
-  private static final long MAX_PRIORITY_LEAD = Timestamps.toInterval(Timestamps.MAX_ORACLE_LEAD);
+  static final long MAX_PRIORITY_LEAD = Timestamps.toInterval(Timestamps.MAX_ORACLE_LEAD);
 
   private static final int MEAN_SAMPLE_COUNT = 32;
 

@@ -52,9 +52,10 @@ import org.jspecify.annotations.Nullable;
 public final class Validation implements Waiter {
   private static final int MAX_REPORTED_CONFLICTS = 16;
 
-  /** A validation leaves a key's queue when only this, or a quarter of its timeout, remains. */
-  private static final int MIN_REMAINING_MILLIS = 1_000;
+  /** A long reservation ends when a waiting writer has only this, or half of its timeout, left. */
+  private static final int MIN_REMAINING_MILLIS = 2_000;
 
+  private static final int MAX_RECHECKED_KEY_COUNT = 8;
   private static final int MAX_REUSED_KEY_COUNT = 64;
   private static final int MAX_REUSED_STEP_BYTES = 16 << 10;
 
@@ -127,6 +128,9 @@ public final class Validation implements Waiter {
   /** The intent that this validation waits for, once only the intent's home can end the wait. */
   private @Nullable Intent awaitedIntent;
 
+  /** Whether awaitedIntent delays only the report of a conflict. */
+  private boolean isConflictWait;
+
   Validation(Validator validator) {
     this.validator = validator;
     this.leadership = validator.leadership;
@@ -167,24 +171,12 @@ public final class Validation implements Waiter {
                 .build());
   }
 
-  /** Keeps a wait for other writers from lasting until the deadline, which would be an abort. */
+  /** Keeps another client's long turn from making this validation time out. */
   void checkQueueTimeout() {
     int remainingMillis = leadership.context.getRemainingMillis(deadlineNanos);
-    int marginMillis = Math.min(MIN_REMAINING_MILLIS, request.timeoutMillis / 4);
-    if (!isActive() || remainingMillis > 2 * marginMillis) {
-      return;
-    }
-    for (KeySteps steps : keys.subList(0, keyCount)) {
+    if (remainingMillis <= Math.min(MIN_REMAINING_MILLIS, request.timeoutMillis / 2)) {
       // mutation rerun-long-turn-yields: delete statement
-      validator.reruns.endLongTurn(steps.key);
-      // mutation queue-timeout-refusal: replace condition with `false`
-      if (remainingMillis <= marginMillis && claim != null && steps.isContended()) {
-        leadership.context.countEvent(Event.OVERLOADED);
-        Response refusal = RerunQueue.createRefusal(steps.key);
-        finishValidation();
-        takeListener().onRefused(refusal);
-        return;
-      }
+      keys.subList(0, keyCount).forEach(steps -> validator.reruns.endLongTurn(steps.key));
     }
   }
 
@@ -440,6 +432,10 @@ public final class Validation implements Waiter {
 
   @Override
   public void resume() {
+    // mutation stall-cheap-resume: replace condition with `false`
+    if (tryContinueWait()) {
+      return;
+    }
     awaitedIntent = null;
     // mutation transaction-step-checksum: replace condition with `false`
     if (refuseAlteredSteps()) {
@@ -621,10 +617,8 @@ public final class Validation implements Waiter {
    */
   private void waitForBlockers() {
     leadership.context.countEvent(Event.VALIDATION_BLOCKED);
-    if (!isQueued) {
-      isQueued = true;
-      validator.queuedValidations.add(this);
-      keys.subList(0, keyCount).forEach(KeySteps::startWait);
+    if (!isQueued && !tryEnterQueues()) {
+      return;
     }
     lastReservationNumber = Math.min(lastReservationNumber, validator.reruns.getReservationCount());
     if (blockingReservation != null) {
@@ -638,7 +632,7 @@ public final class Validation implements Waiter {
         // Its home may be down for long, and adds to the key must continue meanwhile.
         releaseClaim();
         validator.settler.settleForWriter(intent, isOlderThan(intent));
-        waitForHome(intent);
+        waitForHome(intent, /* isForConflict= */ false);
         return;
       }
     }
@@ -656,10 +650,30 @@ public final class Validation implements Waiter {
     youngest.addWaiter(this);
   }
 
-  private void waitForHome(Intent intent) {
+  /**
+   * Each sweep resumes the waiters of an old intent. Only a small validation starts over then, to
+   * find a conflict on another key.
+   */
+  private boolean tryContinueWait() {
+    Intent intent = awaitedIntent;
+    if (intent == null
+        || intent.isReleased()
+        || (keyCount <= MAX_RECHECKED_KEY_COUNT && !isLarge())) {
+      return false;
+    }
+    if (!isConflictWait) {
+      validator.settler.settleForWriter(intent, isOlderThan(intent));
+    } else if (!validator.settler.settleForConflict(intent, startSequence)) {
+      return false;
+    }
+    waitForHome(intent, isConflictWait);
+    return true;
+  }
+
+  private void waitForHome(Intent intent, boolean isForConflict) {
+    isConflictWait = isForConflict;
     intent.addWaiter(this);
     awaitedIntent = intent;
-    leaveQueue();
     // mutation stall-blocked-validations: replace condition with `false`
     if (intent.isStalled(leadership)) {
       requireNonNull(listener).onStalled();
@@ -714,7 +728,7 @@ public final class Validation implements Waiter {
       }
     }
     if (awaited != null) {
-      waitForHome(awaited);
+      waitForHome(awaited, /* isForConflict= */ true);
     }
     return awaited != null;
   }
@@ -827,11 +841,23 @@ public final class Validation implements Waiter {
     return true;
   }
 
-  private void leaveQueue() {
-    if (isQueued) {
-      isQueued = false;
-      validator.queuedValidations.remove(this);
+  /** Returns false after refusing the validation, if it would wait too long for one of its keys. */
+  private boolean tryEnterQueues() {
+    List<KeySteps> ownKeys = keys.subList(0, keyCount);
+    // mutation queue-full-refusal: replace `validator.writers.findFullKey(ownKeys, request)` with
+    // `null`
+    KeyState fullKey = validator.writers.findFullKey(ownKeys, request);
+    if (fullKey != null) {
+      leadership.context.countEvent(Event.OVERLOADED);
+      Response refusal = RerunQueue.createRefusal(fullKey);
+      finishValidation();
+      takeListener().onRefused(refusal);
+      return false;
     }
+    isQueued = true;
+    validator.queuedValidations.add(this);
+    validator.writers.addWriter(ownKeys, request);
+    return true;
   }
 
   private void releaseClaim() {
@@ -847,7 +873,11 @@ public final class Validation implements Waiter {
       return;
     }
     finished = true;
-    leaveQueue();
+    if (isQueued) {
+      isQueued = false;
+      validator.queuedValidations.remove(this);
+      validator.writers.removeWriter(keys.subList(0, keyCount));
+    }
     if (stagedReservation != null) {
       stagedReservation.release();
       stagedReservation = null;

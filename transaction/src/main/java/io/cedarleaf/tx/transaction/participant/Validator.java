@@ -6,7 +6,6 @@ import io.cedarleaf.tx.transaction.intent.RangeExpander;
 import io.cedarleaf.tx.transaction.intent.Settler;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,8 @@ public final class Validator {
   public final RangeExpander expander;
   public final RerunQueue reruns;
   public final ValidationScratch scratch;
+
+  final WriterQueues writers;
 
   /** The validations that have waited for another claim, and have not finished. */
   final Set<Validation> queuedValidations = new LinkedHashSet<>();
@@ -34,12 +35,13 @@ public final class Validator {
     this.expander = new RangeExpander(leadership, keys);
     this.settler = new Settler(leadership, claims);
     this.reruns = new RerunQueue(leadership, keys, claims);
+    this.writers = new WriterQueues(leadership);
   }
 
   public void tick() {
     reruns.tick();
     if (!queuedValidations.isEmpty()) {
-      List.copyOf(queuedValidations).forEach(Validation::checkQueueTimeout);
+      queuedValidations.forEach(Validation::checkQueueTimeout);
     }
   }
 

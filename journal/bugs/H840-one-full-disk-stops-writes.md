@@ -11,6 +11,8 @@
 **Tests.** `FullMinorityTest`, with the mutations `disk-full-minority`, `disk-full-leader`, `disk-full-small-entries`, `raft-full-disk-retry` and `raft-full-disk-log`. `KnownOutagesTest#commitsWhileOneVoterHasFullDisk` was an expected failure.
 Two tests required the bug. `FullDiskTest` keeps its assertions, but its other disks now have 1.5 reserves left. The first part of `faults scenario full-disk` now requires that no save fails beside one full disk.
 
+On three real nodes, one with a disk of 200 MiB, 450 s at 600 saves/s failed no save and verified. That disk was full for over four minutes, and kept 10 MiB free at each sample. Its node was ready 22 s after the disk had been enlarged.
+
 **Cost.**
 
 - The shard has two current copies once the full node stops storing entries. If one of those two then fails, reads stop too, as after any second failure.

@@ -112,6 +112,36 @@ class RetentionLimitTest extends Scenario {
     assertThat(startPage().awaitResponse().hasBackupPage()).isTrue();
   }
 
+  @Test
+  @DetectsMutation(
+      name = "retention-feed-grace",
+      rule = "A consumer on a low disk has time to catch up after an outage.")
+  void keepsAFeedForAWhileAfterAnOutage() {
+    createFeed("first");
+    cluster.advanceMillis(150_000);
+    participant.replaceLeader();
+
+    setRemainingDiskSeconds(10);
+    cluster.advanceMillis(20_000);
+    assertThat(listActiveFeeds()).containsExactly("first");
+
+    cluster.advanceMillis(15_000);
+    assertThat(listActiveFeeds()).isEmpty();
+  }
+
+  @Test
+  void expiresAFeedSoonAfterAnOutageIfWritesFillTheDisk() {
+    createFeed("first");
+    cluster.advanceMillis(150_000);
+    participant.replaceLeader();
+
+    participant.getLeader().writtenReservesPerSecond = 0.1;
+    setRemainingDiskSeconds(10);
+    cluster.advanceMillis(5_000);
+
+    assertThat(listActiveFeeds()).isEmpty();
+  }
+
   private void createFeeds(int firstLagMillis, int secondLagMillis) {
     createFeed("first");
     cluster.advanceMillis(firstLagMillis - secondLagMillis);

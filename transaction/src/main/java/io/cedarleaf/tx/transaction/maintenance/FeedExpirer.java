@@ -24,6 +24,9 @@ public final class FeedExpirer {
   private final FeedTable table;
   private final FeedExpirySender expirySender;
 
+  /** This term may follow an outage, which adds to each lag but retains nothing. */
+  private final long diskGraceEndNanos;
+
   /** For each feed above its maximum lag, when it expires. */
   private Map<String, Long> expiryNanosByName = Map.of();
 
@@ -40,6 +43,7 @@ public final class FeedExpirer {
     this.leadership = leadership;
     this.table = leadership.state.feeds;
     this.expirySender = new FeedExpirySender(leadership);
+    diskGraceEndNanos = leadership.context.getDeadlineNanos(GRACE_MILLIS);
   }
 
   /** Call it before proposing a feed's creation or deletion. */
@@ -95,8 +99,7 @@ public final class FeedExpirer {
         }
       }
       // mutation feed-disk-space: replace condition with `false`
-      if (RetentionLimit.isExceeded(
-          leadership, FeedTable.getReleasedTimestamp(feed), oracleTimestamp)) {
+      if (lacksDiskSpace(FeedTable.getReleasedTimestamp(feed), oracleTimestamp)) {
         proposeExpiry(feed, "a disk had no space for the changes that were not acknowledged");
       }
     }
@@ -104,6 +107,15 @@ public final class FeedExpirer {
     updateSurvey();
     // mutation feed-expiry-all-shards: delete statement
     expirySender.sendExpiries(oracleTimestamp);
+  }
+
+  private boolean lacksDiskSpace(long timestamp, long oracleTimestamp) {
+    // mutation retention-feed-grace: replace `leadership.context.hasPassed(diskGraceEndNanos)` with
+    // `true`
+    return leadership.context.hasPassed(diskGraceEndNanos)
+            || leadership.log.getDiskShortage() != null
+        ? RetentionLimit.isExceeded(leadership, timestamp, oracleTimestamp)
+        : RetentionLimit.isExceededByPin(leadership, timestamp, oracleTimestamp);
   }
 
   private void updateSurvey() {

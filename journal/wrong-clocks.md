@@ -56,10 +56,10 @@ The expirer reads its index up to the current timestamp, so it can delay an expi
 
 Two pairs of histories look alike to the source, and each is decided toward the later expiry:
 
-- Clocks that step back were either wrong before or are wrong now. A copy subtracts the lead only as far as a jump explains it, or as the backup's snapshot lies in the future of the destination's clocks. So an export of a cluster that was *founded* with future clocks is late by its lead.
-- Clocks of the destination that have stepped forward may be wrong. A restore therefore treats its lag like a downtime, which counts after an hour. An import follows the clocks at once: it reports what it left out, and can be repeated.
+- Clocks that step back were either wrong before or are wrong now. A copy subtracts the lead only as far as the step is the first after a jump at a start ([L921](bugs/L921-copies-follow-wrong-clocks.md)), or as the backup's snapshot lies in the future of the destination's clocks. So an export of a cluster that was *founded* with future clocks is late by its lead.
+- Clocks of the destination that have stepped forward may be wrong. A restore therefore treats its lag like a downtime, which counts after an hour. An import cannot wait that long, and refuses.
 
-A full backup or an export that is made while most clocks are behind, before any correction, equals one that was made earlier with right clocks. No process can tell them apart, so its values expire early by that error.
+A full backup or an export that is made while most clocks are behind, before any correction, equals one that was made earlier with right clocks. No process can tell them apart, so its values expire early by that error. The same holds for a copy after a real downtime and a wrong backward step within the next hour, which every node takes for a start with future clocks and their correction.
 
 ## Wrong guesses
 

@@ -14,6 +14,7 @@
 | Return the leading shards to the lowest position | They have collected the earlier versions, and have no way to remove rows and outcomes |
 | Keep the window's files on the follower's machine | The promotion may run elsewhere, and the copy would outlive deletions |
 | Let the standby hold back the pruning | Standby commands only read the archive, and deleted data must leave it in time |
+| Load the newer full backup over the standby | A load only adds rows, so deleted keys would stay and counters would count twice. With a command that empties a shard, it equals `restore` into a new cluster |
 
 **Cost.** The follower takes up to 50 s to exit.
 

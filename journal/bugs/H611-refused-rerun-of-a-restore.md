@@ -10,4 +10,4 @@
 
 **Test.** `LateChangeTest`.
 
-**Left.** An operator who uses the cluster without running the failed command again can still meet its late request. The shard's refusal then says to run it again, which cancels.
+**Without a rerun.** An operator who used the cluster without running the failed command again could still meet its late request. So a leader now fetches a timestamp, and ignores a beginning whose `observed_timestamp` is over 10 s older. A command that still runs sends a new one. One that gives up has resent its request for `--retry-timeout`, so that has expired by then. After a kill, a beginning can still arrive for 10 s, and a leader that pauses between its check and its proposal either commits it before any write of that shard, or loses it. The test is `RestoreTest#ignoresDelayedBeginning`.

@@ -6,8 +6,8 @@
 
 **Cause.** The check read the standby's position, and concluded that it could apply the rest of the archive. A promotion's timestamp is final, so it cannot.
 
-**Fix.** `fence` refuses a standby of which any shard has a promotion timestamp, before and after it fences. Without `--standby-endpoints`, it reads the marks that promotions leave in the archive ([W470](W470-two-primaries.md)). After a rehearsal it demands that option, and after any other promotion it fences and fails. A mark precedes the choice of the timestamp, so a killed promotion has one too. A standby that cannot write to the archive is invisible without the option: the primary and the archive are the same whether or not it was promoted.
+**Fix.** `fence` refuses a standby of which any shard has a promotion timestamp, before and after it fences. Without `--standby-endpoints`, it reads the marks that promotions leave in the archive ([W470](W470-two-primaries.md)). After a rehearsal it demands that option, and after any other promotion it fences, and fails if that lacks a commit. A mark precedes the choice of the timestamp, so a killed promotion has one too. A standby that cannot write to the archive is invisible without the option: the primary and the archive are the same whether or not it was promoted.
 
-**Cost.** `fence` also fails if it is repeated after the switchover's own promotion. The primary stays fenced.
+**Cost.** After a rehearsal, `fence` needs `--standby-endpoints`.
 
 **Test.** `ArchiveTest#standbyWithAPromotionTimestampDoesNotCountAsFollowing` and `StandbyClusterTest#rehearsalLeavesThePrimaryServingAndIsNoSwitchover`.

@@ -1,8 +1,8 @@
 **Fix.** One class, `ExpiryDates`, gives each value its date of expiry from the cluster's clock history. [The design](../wrong-clocks.md#copies) has the options.
 
-- An export has that date in `expires_at`, and an import converts it with the signed lead of its own cluster.
+- An export has that date in `expires_at`, and an import converts it with the lead of its own cluster. A cluster that lags refuses such lines ([L922](L921-copies-follow-wrong-clocks.md)).
 - A manifest and an archive carry the history. The request that finishes a restore or a promotion stores the resulting shifts in each shard, whose expirer adds them to the oracle's jumps.
 
 **Cost.** Nothing on the path of a save. A backup of a cluster whose clocks have been wrong has `format_version` 4, which 0.8.0 refuses. Such a primary's standby must be at cluster version 2 before its promotion. A line that was taken from a read of a lagging cluster, and not from an export, now counts as a date also in that same cluster.
 
-**Tests.** `ClockJumpTest.exportedTimeOfExpiryIsADate` and `.restoredValueExpiresAtItsDate`, with five mutants, and `ArchiveTest#copiesKeepTheDateOfExpiryOfLaggingTimestamps` on a real node. The first replaces an expected failure that demanded the date from a *read*, where `expires_at` must stay comparable with the snapshot.
+**Tests.** `ClockJumpTest.exportedTimeOfExpiryIsADate` and `.restoredValueExpiresAtItsDate`, with six mutants, and `ArchiveTest#copiesKeepTheDateOfExpiryOfLaggingTimestamps` on a real node. The first replaces an expected failure that demanded the date from a *read*, where `expires_at` must stay comparable with the snapshot.

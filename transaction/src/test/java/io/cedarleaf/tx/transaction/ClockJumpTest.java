@@ -505,7 +505,8 @@ class ClockJumpTest extends Scenario {
     BEHIND_AT_START,
     BEHIND_AT_START_AND_RESTARTED,
     AHEAD_AT_START,
-    WRONG_BACKWARD_STEP
+    WRONG_BACKWARD_STEP,
+    WRONG_BACKWARD_STEP_AFTER_LAG
   }
 
   @ParameterizedTest
@@ -514,12 +515,15 @@ class ClockJumpTest extends Scenario {
   @DetectsMutation(
       name = "expiry-unexplained-lead",
       rule = "Clocks that step back without a preceding jump shorten no lifetime in a copy.")
+  @DetectsMutation(
+      name = "expiry-consumed-jump",
+      rule = "A jump explains only the first correction of the clocks after it.")
   void exportedTimeOfExpiryIsADate(ClockFault fault) {
     KeyRecord value = writeValueAfterFault(fault);
     long expectedDate =
         getDate()
             + Timestamps.toInterval(SHORT_TTL.minusSeconds(3))
-            + (fault == ClockFault.WRONG_BACKWARD_STEP ? Timestamps.toInterval(JUMP) : 0);
+            + (fault.name().startsWith("WRONG_BACKWARD_STEP") ? Timestamps.toInterval(JUMP) : 0);
 
     assertThat(
             fetchExpiryDates().computeDate(value.getVersion().getTimestamp(), value.getExpiresAt()))
@@ -535,7 +539,8 @@ class ClockJumpTest extends Scenario {
     "AHEAD_AT_START, AHEAD_AT_START, 30",
     "BEHIND_AT_START, AHEAD_AT_START, 30",
     "NONE, AHEAD_AT_START, 30",
-    "WRONG_BACKWARD_STEP, NONE, 60"
+    "WRONG_BACKWARD_STEP, NONE, 60",
+    "WRONG_BACKWARD_STEP_AFTER_LAG, NONE, 0"
   })
   @DetectsMutation(
       name = "expiry-inherited-jumps",
@@ -649,6 +654,13 @@ class ClockJumpTest extends Scenario {
   }
 
   private void runFault(ClockFault fault) {
+    if (fault == ClockFault.WRONG_BACKWARD_STEP_AFTER_LAG) {
+      runFault(ClockFault.BEHIND_AT_START);
+      restartOracle(Duration.ZERO);
+      cluster.stepWallClock(JUMP.negated());
+      cluster.advanceMillis(3_000);
+      return;
+    }
     boolean isBehind =
         fault == ClockFault.BEHIND_AT_START || fault == ClockFault.BEHIND_AT_START_AND_RESTARTED;
     restartOracle(isBehind ? Duration.ZERO : JUMP);

@@ -300,9 +300,7 @@ final class ImportBatch {
     // The date drifts while the timestamps approach the clocks.
     long firstDate = stored.getExpiresAt() - clock.computeLead(stored.getVersion().getTimestamp());
     long currentDate = clock.computeExpiryDate(stored);
-    long nearestDate =
-        Math.clamp(
-            lineExpiresAt, Math.min(firstDate, currentDate), Math.max(firstDate, currentDate));
+    long nearestDate = Math.clamp(lineExpiresAt, Math.min(firstDate, currentDate), currentDate);
     return EXPIRY_DELAYS.contains(
         Duration.between(CommitTimes.toInstant(lineExpiresAt), CommitTimes.toInstant(nearestDate)));
   }

@@ -1,11 +1,19 @@
 package io.cedarleaf.tx.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * The empty files with which promotions tell the primary of an {@link Archive} about themselves.
- * They are in no subdirectory, whose owner could be another user than the backup's.
+ * The files with which promotions tell the primary of an {@link Archive} about themselves. They are
+ * in no subdirectory, whose owner could be another user than the backup's.
  */
 record PromotionMarks(Archive archive) {
   private static final String PREFIX = "promotion-";
@@ -16,11 +24,47 @@ record PromotionMarks(Archive archive) {
   /** That standby no longer follows, but the primary may serve. */
   private static final String REHEARSAL_SUFFIX = ".rehearsal";
 
-  void writeMark(String standbyId, boolean isRehearsal) throws IOException {
+  /** Keeps an earlier mark. The standby gets at least the commits up to timestamp. */
+  void writeMark(String standbyId, boolean isRehearsal, long timestamp) throws IOException {
     archive
         .reopenArchive()
         .guardTarget()
-        .writeFile(PREFIX + standbyId + (isRehearsal ? REHEARSAL_SUFFIX : TAKEOVER_SUFFIX), "");
+        .writeFileIfAbsent(
+            PREFIX + standbyId + (isRehearsal ? REHEARSAL_SUFFIX : TAKEOVER_SUFFIX),
+            Long.toString(timestamp));
+  }
+
+  /** Returns whether failure is due to an archive that this process may only read. */
+  static boolean isDenied(IOException failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof AccessDeniedException
+                    || String.valueOf(cause.getMessage()).contains("Read-only file system")
+                    || (cause instanceof S3Exception refusal
+                        && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN));
+  }
+
+  /** Returns whether the archive shows that no transaction up to end follows that takeover. */
+  boolean hasAllCommits(String standbyId, long end) throws IOException {
+    byte[] content = archive.target().readFile(PREFIX + standbyId + TAKEOVER_SUFFIX, 64);
+    Long start = content == null ? null : Longs.tryParse(new String(content, UTF_8));
+    if (start == null) {
+      return false;
+    }
+    ArchiveContent listing = archive.listContentFrom(start);
+    if (listing.findCoverageEnd(start) < end) {
+      return false;
+    }
+    var newestTimestamp = new LongAccumulator(Math::max, 0);
+    for (ChangeFile file : listing.selectChangeFiles(start, end)) {
+      file.readTransactions(
+          archive, transaction -> newestTimestamp.accumulate(transaction.getCommitTimestamp()));
+      if (newestTimestamp.get() > start) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the cluster IDs of the standbys that replace the primary. */
@@ -35,7 +79,7 @@ record PromotionMarks(Archive archive) {
   /** Turns every takeover into a rehearsal. */
   void dismissTakeovers() throws IOException {
     for (String standbyId : listTakeovers()) {
-      writeMark(standbyId, /* isRehearsal= */ true);
+      writeMark(standbyId, /* isRehearsal= */ true, 0);
       archive.target().deleteFile(PREFIX + standbyId + TAKEOVER_SUFFIX);
     }
   }

@@ -45,15 +45,40 @@ final class Restorer {
           "the cluster is at cluster version 1, which cannot notice a data loss during a load; upgrade its nodes, and run 'cedartx cluster upgrade finalize'");
     }
     point.prepareContent(temporaryDirectory, null, errors);
-    MaintenanceRequest.Builder begin =
-        createRequest(RestoreRequest.newBuilder().setBeginSnapshot(point.computeSnapshot()));
+    long snapshot = point.computeSnapshot();
     // Shard 0 decides between concurrent commands, so that they never divide the shards.
-    checkEmpty(List.of(connection.executeMaintenance(0, begin).getMaintenanceState()));
-    List<MaintenanceState> states = connection.broadcast(begin);
+    checkEmpty(List.of(beginShard(0, snapshot)));
+    List<MaintenanceState> states =
+        ClusterConnection.runTasks(
+            connection.getShardCount(),
+            ClusterConnection.CONTROL_PARALLELISM,
+            shard -> beginShard(shard, snapshot));
     checkEmpty(states);
     states.forEach(this::checkOwnership);
     loadFiles(point, states);
     return states;
+  }
+
+  /** A shard ignores a beginning that an outage has delayed, so that is sent anew. */
+  private MaintenanceState beginShard(int shard, long snapshot) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      MaintenanceRequest.Builder begin =
+          createRequest(RestoreRequest.newBuilder().setBeginSnapshot(snapshot));
+      MaintenanceState state = connection.executeMaintenance(shard, begin).getMaintenanceState();
+      boolean isIgnored =
+          !state.getWritten()
+              && state.getRestoreTimestamp() < begin.getObservedTimestamp()
+              && (state.getBackupId().isEmpty() || state.getBackupId().equals(backupId));
+      if (!isIgnored) {
+        return state;
+      }
+      if (connection.hasTimedOut(startNanos)) {
+        throw new ClusterConnection.OutageException(
+            "shard %d has received the restore's beginning too late; run the command again"
+                .formatted(shard));
+      }
+    }
   }
 
   /** Resumes the service of the shards, as in sendToLoadedShards, or throws. */

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Standby {
   private static final String ID_SCHEME = "standby:";
+  private static final String NO_MARK_MESSAGE =
+      "Cannot mark the archive, so nothing will fence the old primary, and 'cedartx standby unfence' will not refuse: ";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration BLOCKED_BATCH_DELAY = Duration.ofMillis(5);
@@ -107,9 +109,10 @@ final class Standby {
     }
     // Shard 0 decides, but an accepted data loss can undo that there alone.
     long end = findMaximum(MaintenanceState::getPromotionTimestamp);
-    if (end == 0) {
+    boolean isDecided = end != 0;
+    if (!isDecided) {
       printMessage("Verifying the files that the standby has not applied");
-      end = verifyRemainingFiles(maxTimestamp);
+      end = verifyRemainingFiles(summarizeTimestamps().getMin(), maxTimestamp);
       states = connection.describeShards();
       abandonIfPassed(maxTimestamp);
     }
@@ -119,8 +122,13 @@ final class Standby {
     // No shard advances from here on, until shard 0 has decided on a timestamp or on resuming.
     states = restorer.sendToAllShards(proposal);
     abandonIfPassed(maxTimestamp);
-    // mutation standby-promotion-mark: delete statement
-    markArchive(isRehearsal);
+    // mutation standby-promotion-mark: replace `markArchive(isRehearsal, end)` with `null`
+    IOException markFailure = markArchive(isRehearsal, end);
+    // A concurrent fence either sees the mark, or has its last file in this second listing.
+    // mutation standby-listing-after-mark: replace condition with `false`
+    if (!isDecided) {
+      end = verifyRemainingFiles(end, maxTimestamp);
+    }
     proposal.setPromoteTimestamp(Math.max(end, findHighestTimestamp()));
     long timestamp = restorer.sendToShard(0, proposal).getPromotionTimestamp();
     if (timestamp == 0) {
@@ -142,21 +150,40 @@ final class Standby {
     applyUpTo(timestamp);
     checkLoaded();
     restorer.finishRestore(RestoreFinish.newBuilder(), new ExpiryDates(history, timestamp), states);
+    // A failing archive delays the promotion, but does not prevent it.
+    if (markFailure != null && markArchive(isRehearsal, timestamp) != null) {
+      throw new CommandException(
+          "the cluster serves, but run this command again. "
+              + NO_MARK_MESSAGE
+              + markFailure.getMessage());
+    }
     return timestamp;
   }
 
-  /** Precedes the irreversible step. A standby with a read-only archive must still be promoted. */
-  private void markArchive(boolean isRehearsal) {
+  /** Returns the last failure, unless the archive is marked or may only be read. */
+  private @Nullable IOException markArchive(boolean isRehearsal, long timestamp)
+      throws InterruptedException {
     var marks = new PromotionMarks(archive);
     String standbyId = connection.map.getClusterId();
-    try {
-      if (!isPromoted() || !marks.listRehearsals().contains(standbyId)) {
-        marks.writeMark(standbyId, isRehearsal);
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        if (!isPromoted() || !marks.listRehearsals().contains(standbyId)) {
+          marks.writeMark(standbyId, isRehearsal, timestamp);
+        }
+        return null;
+      } catch (IOException exception) {
+        if (PromotionMarks.isDenied(exception)) {
+          printMessage(NO_MARK_MESSAGE + exception.getMessage());
+          return null;
+        }
+        // mutation standby-mark-retry: replace condition with `true`
+        if (connection.hasTimedOut(startNanos)) {
+          return exception;
+        }
+        printMessage("Cannot mark the archive yet: " + exception.getMessage());
+        Thread.sleep(RETRY_DELAY);
       }
-    } catch (IOException exception) {
-      printMessage(
-          "Cannot mark the archive, so nothing will fence the old primary, and 'cedartx standby unfence' will not refuse: "
-              + exception.getMessage());
     }
   }
 
@@ -179,6 +206,11 @@ final class Standby {
     states = connection.describeShards();
     checkLoaded();
     long promotionTimestamp = findMaximum(MaintenanceState::getPromotionTimestamp);
+    if (promotionTimestamp == 0
+        && new PromotionMarks(archive).listRehearsals().contains(connection.map.getClusterId())) {
+      throw new CommandException(
+          "a promotion of the standby has begun, so it may not get later commits; for a switchover, create a new standby");
+    }
     // mutation standby-fence-promoted: replace condition with `false`
     if (promotionTimestamp != 0) {
       throw new CommandException(
@@ -217,9 +249,9 @@ final class Standby {
   /**
    * Returns maxTimestamp or the archive's end. A promotion cannot give that up once it is decided.
    */
-  private long verifyRemainingFiles(@Nullable Long maxTimestamp)
+  private long verifyRemainingFiles(long verifiedTimestamp, @Nullable Long maxTimestamp)
       throws IOException, InterruptedException {
-    long start = summarizeTimestamps().getMin();
+    long start = verifiedTimestamp;
     long end =
         maxTimestamp != null ? maxTimestamp : archive.listContentFrom(start).getExpectedChangeEnd();
     // mutation standby-verification: replace condition with `start < 0`

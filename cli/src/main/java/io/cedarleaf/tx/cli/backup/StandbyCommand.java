@@ -96,7 +96,7 @@ public final class StandbyCommand {
           Map.of("promoted", standby.isPromoted()),
           standby.isPromoted()
               ? "The standby has been promoted."
-              : "A promotion has begun. If it was interrupted, run 'cedartx standby promote' again.");
+              : "A promotion has begun. If it was interrupted, run 'cedartx standby promote' again, with the same options.");
     }
   }
 
@@ -161,19 +161,17 @@ public final class StandbyCommand {
         throw new CommandException(
             "the cluster's shards are being split, so nothing was changed; wait until that has ended");
       }
-      if (!new PromotionMarks(archive).listTakeovers().isEmpty()) {
-        setFence(connection, archive);
-        checkNoTakeover(archive);
-      }
       // A new archive, and one after a gap, has a full backup before its next change file.
       long end = archive.listContentFrom(archive.readNewestFile().end()).getEnd();
-      boolean isFenced = findHighestEpoch(connection.describeShards()) % 2 == 1;
-      if (!isFenced && connection.fetchTimestamp() - end > Timestamps.toInterval(MAX_ARCHIVE_LAG)) {
+      boolean mayRefuse =
+          findHighestEpoch(connection.describeShards()) % 2 == 0
+              && new PromotionMarks(archive).listTakeovers().isEmpty();
+      if (mayRefuse && connection.fetchTimestamp() - end > Timestamps.toInterval(MAX_ARCHIVE_LAG)) {
         throw new CommandException(
             "%s is more than %d s behind, so nothing was changed; start 'cedartx backup --continuous', and let it catch up"
                 .formatted(archive.target(), MAX_ARCHIVE_LAG.toSeconds()));
       }
-      if (!isFenced) {
+      if (mayRefuse) {
         findGaplessStart(connection, archive, "nothing was changed");
       }
       setFence(connection, archive);
@@ -187,7 +185,13 @@ public final class StandbyCommand {
         }
         Thread.sleep(POLL_INTERVAL);
       }
-      checkNoTakeover(archive);
+      if (checkTakeovers(archive, timestamp)) {
+        printReport(
+            connection,
+            timestamp,
+            "Cluster %s is fenced since %s, and the promotion that has begun has all of its commits.");
+        return;
+      }
       long start =
           findGaplessStart(
               connection,
@@ -201,13 +205,18 @@ public final class StandbyCommand {
               + ". Now promote a standby that has reached that time.");
     }
 
-    private static void checkNoTakeover(Archive archive) throws IOException {
-      List<String> standbyIds = new PromotionMarks(archive).listTakeovers();
-      if (!standbyIds.isEmpty()) {
-        throw new CommandException(
-            "the cluster is fenced, but the promotion of the standby %s began earlier, so that has only the commits up to the time that 'cedartx standby promote' prints"
-                .formatted(String.join(", ", standbyIds)));
+    /** Returns whether a promotion has begun. Throws if that lacks a commit up to timestamp. */
+    private static boolean checkTakeovers(Archive archive, long timestamp) throws IOException {
+      var marks = new PromotionMarks(archive);
+      List<String> standbyIds = marks.listTakeovers();
+      for (String standbyId : standbyIds) {
+        if (!marks.hasAllCommits(standbyId, timestamp)) {
+          throw new CommandException(
+              "the cluster is fenced, but the promotion of the standby %s began earlier, so that has only the commits up to the time that 'cedartx standby promote' prints"
+                  .formatted(standbyId));
+        }
       }
+      return !standbyIds.isEmpty();
     }
 
     /**

@@ -584,7 +584,7 @@ class ArchiveTest {
       rule = "A continuous backup does not undo an unfence that has dismissed the promotion.")
   void backupDoesNotFenceForADismissedTakeover() throws Exception {
     var marks = new PromotionMarks(archive);
-    marks.writeMark("standby", /* isRehearsal= */ false);
+    marks.writeMark("standby", /* isRehearsal= */ false, 0);
     runOnNewCluster(
         (request, next) -> {
           if (request.getMaintenance().hasDescribe()) {
@@ -699,6 +699,36 @@ class ArchiveTest {
             page = pending.waitForPage();
           }
           assertThat(page.getTransactionsCount()).isOne();
+        });
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "standby-mark-retry",
+      rule = "A promotion repeats the write of its mark through an outage of the archive.")
+  @DetectsMutation(
+      name = "standby-listing-after-mark",
+      rule = "A promotion includes every file that a fence may have awaited before the mark.")
+  void promotionWaitsForItsMarkAndIncludesTheFilesBeforeIt() throws Exception {
+    var attemptCount = new AtomicInteger();
+    var target =
+        new InterceptedTarget(
+            archive.target(),
+            (operation, _) -> {
+              if (operation.isWrite() && attemptCount.incrementAndGet() <= 2) {
+                writeChanges(105, 140);
+                throw new IOException("an injected error");
+              }
+            });
+    runOnNewCluster(
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          var errors = new PrintWriter(Writer.nullWriter());
+          var standby = new Standby(connection, Archive.openArchive(target), errors);
+
+          assertThatCode(() -> assertThat(standby.promoteCluster(null)).isEqualTo(140))
+              .doesNotThrowAnyException();
+          assertThat(new PromotionMarks(archive).listTakeovers()).hasSize(1);
         });
   }
 

@@ -3,11 +3,15 @@ package io.cedarleaf.tx.cli.backup;
 import static io.cedarleaf.tx.cli.backup.BackupFixture.createCluster;
 import static io.cedarleaf.tx.cli.backup.BackupFixture.runOn;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.client.RequestInterceptor;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.nio.file.Files;
@@ -46,6 +50,46 @@ class ImportClockTest {
     } finally {
       cluster.kill();
     }
+  }
+
+  /** The replies show a forward step of the clocks, which the timestamps have not followed. */
+  @Test
+  @DetectsMutation(
+      name = "import-timestamp-lag",
+      rule = "An import dates no value while the cluster's timestamps lag its clocks.")
+  void refusesTimeOfExpiryWhileTimestampsLag() throws Exception {
+    LocalCluster cluster = createCluster(directory.resolve("cluster"), 1, 1);
+    RequestInterceptor interceptor =
+        (request, next) -> next.apply(request).thenApply(ImportClockTest::addLag);
+    try {
+      cluster.start(LocalCluster.START_TIMEOUT);
+      try (var connection =
+          new ClusterConnection(
+              cluster.createClientOptions().withInterceptor(interceptor),
+              LocalCluster.START_TIMEOUT,
+              1)) {
+        assertThatThrownBy(() -> new ImportClock(connection).estimateDate(Steps.key("p", "")))
+            .hasMessageContaining("behind its clocks");
+      }
+    } finally {
+      cluster.kill();
+    }
+  }
+
+  private static Response addLag(Response response) {
+    if (!response.hasMaintenanceState()) {
+      return response;
+    }
+    Response.Builder result = response.toBuilder();
+    result
+        .getMaintenanceStateBuilder()
+        .getClockHistoryBuilder()
+        .addCorrectionsBuilder()
+        .setTimestamp(
+            response.getMaintenanceState().getOracleTimestamp()
+                - Timestamps.toInterval(Duration.ofHours(1)))
+        .setLeadInterval(-Timestamps.toInterval(Duration.ofHours(8)));
+    return result.build();
   }
 
   private static void restoreEmptyBackup(ClusterConnection connection, long snapshot)

@@ -179,6 +179,7 @@ class StandbyClusterTest {
     runOn(primary, "standby", "fence", archive).parseJson();
     assertThat(runOn(primary, "feed", "read", "consumer").exitCode()).isZero();
     promoteStandby();
+    runOn(primary, "standby", "fence", archive).parseJson();
     backup.close();
 
     runOn(primary, "standby", "unfence").assertFailure("has been promoted");
@@ -204,7 +205,6 @@ class StandbyClusterTest {
           () -> connection.describeShards().stream().allMatch(s -> s.getFenceEpoch() % 2 == 1));
     }
     runOn(primary, "standby", "unfence").assertFailure("has been promoted");
-    runOn(primary, "standby", "fence", archive).assertFailure("began earlier");
   }
 
   @Test
@@ -218,6 +218,10 @@ class StandbyClusterTest {
     assertThat(listTakeovers(archive)).isEmpty();
     runOn(primary, "standby", "fence", archive).assertFailure("gets no later commits");
     waitUntilNewSave();
+
+    new PromotionMarks(Archive.openArchive(new DirectoryTarget(archive)))
+        .writeMark("other", /* isRehearsal= */ false, findNewestCommitTimestamp() - 1);
+    runOn(primary, "standby", "fence", archive).assertFailure("began earlier");
   }
 
   private static List<String> listTakeovers(Path location) throws Exception {

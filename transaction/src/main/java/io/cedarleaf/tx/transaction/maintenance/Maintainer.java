@@ -43,6 +43,8 @@ public final class Maintainer {
   /** Exceeds the advance of timestamps until a shard's report has reached the oracle. */
   private static final long RESTORE_SKIP_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(1));
 
+  private static final long MAX_BEGIN_AGE = Timestamps.toInterval(Duration.ofSeconds(10));
+
   private final Leadership leadership;
   private final MaintenanceTable table;
   private final ChangeReplayer replayer;
@@ -130,7 +132,7 @@ public final class Maintainer {
         } else if (hasLostPages(request.getRestore())) {
           sendConfirmedState(responder);
         } else if (restore.hasBeginSnapshot()) {
-          beginRestore(restore, request.getObservedTimestamp(), responder);
+          beginIfRecent(restore, request.getObservedTimestamp(), isActive, responder);
         } else if (restore.hasFinish()) {
           leadership.timestampClient.fetchTimestamp(
               isActive, oracleTimestamp -> finishRestore(restore, oracleTimestamp, responder));
@@ -363,6 +365,28 @@ public final class Maintainer {
             page.getOutcomesList().stream()
                 .filter(outcome -> outcome.getCommitTimestamp() <= snapshot)
                 .toList());
+  }
+
+  /** The command that sent an old request may have failed, and the cluster be in use since. */
+  private void beginIfRecent(
+      RestoreRequest request,
+      long observedTimestamp,
+      BooleanSupplier isActive,
+      Responder responder) {
+    if (observedTimestamp == 0) {
+      beginRestore(request, observedTimestamp, responder);
+      return;
+    }
+    leadership.timestampClient.fetchTimestamp(
+        isActive,
+        oracleTimestamp -> {
+          // mutation restore-begin-age: replace condition with `false`
+          if (oracleTimestamp - observedTimestamp > MAX_BEGIN_AGE) {
+            sendConfirmedState(responder);
+          } else {
+            beginRestore(request, observedTimestamp, responder);
+          }
+        });
   }
 
   /**

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.timestamp;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.ClockHistory;
 import io.cedarleaf.tx.api.proto.ClockJump;
+import io.cedarleaf.tx.api.proto.DateCorrection;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -67,8 +68,8 @@ public final class ExpiryDates {
     for (long interval : exclusions.tailMap(version, /* inclusive= */ false).values()) {
       excludedInterval += interval;
     }
-    // mutation expiry-date-lead: delete `- Math.min(getLead(), sumJumps())`
-    return expiresAt + Math.max(0, excludedInterval) - Math.min(getLead(), sumJumps());
+    // mutation expiry-date-lead: delete `- limitLead(getLead())`
+    return expiresAt + Math.max(0, excludedInterval) - limitLead(getLead());
   }
 
   /**
@@ -79,11 +80,9 @@ public final class ExpiryDates {
   public void addToFinish(RestoreFinish.Builder finish, ExpiryDates destination) {
     long horizon = finish.getHorizon();
     long date = destination.nowTimestamp - destination.getLead();
+    long wholeLead = TimestampDates.findTimestamp(history, date) - date;
     // A snapshot in the future of the destination's clocks also shows a lead.
-    long lead =
-        Math.min(
-            TimestampDates.findTimestamp(history, date) - date,
-            Math.max(sumJumps(), nowTimestamp - date));
+    long lead = Math.max(limitLead(wholeLead), Math.min(wholeLead, nowTimestamp - date));
     NavigableMap<Long, Long> inherited = new TreeMap<>();
     new ExpiryDates(history, date + lead)
         .exclusions.forEach(
@@ -109,13 +108,36 @@ public final class ExpiryDates {
     return TimestampDates.computeLead(history, nowTimestamp);
   }
 
+  /** Returns lead, which is that of the last correction, without its unexplained part. */
+  private long limitLead(long lead) {
+    // mutation expiry-unexplained-lead: replace statement with `return lead;`
+    return lead <= 0 ? lead : Math.max(0, lead - findUnexplainedLead());
+  }
+
   /**
-   * Returns the lead that jumps explain. Any other may be that of clocks which have wrongly stepped
-   * back, so subtracting it could end lifetimes early.
+   * A backward step of the clocks is their correction only if it is the first after a jump that
+   * they caused. Otherwise they may be wrong now, and following them could end lifetimes early.
    */
-  private long sumJumps() {
-    // mutation expiry-unexplained-lead: replace statement with `return Long.MAX_VALUE;`
-    return exclusions.values().stream().mapToLong(interval -> Math.max(0, interval)).sum();
+  private long findUnexplainedLead() {
+    long unexplainedLead = 0;
+    long previousTimestamp = 0;
+    for (DateCorrection correction : history.getCorrectionsList()) {
+      long timestamp = correction.getTimestamp();
+      long explainedLead =
+          Math.max(0, TimestampDates.computeLead(history, timestamp - 1) - unexplainedLead);
+      for (ClockJump jump : history.getJumpsList()) {
+        // A jump that ends a lag has a correction without a lead at its end, which consumes it.
+        // mutation expiry-consumed-jump: delete `previousTimestamp < jump.getEndTimestamp() &&`
+        if (previousTimestamp < jump.getEndTimestamp()
+            && jump.getEndTimestamp() <= timestamp
+            && jump.getExcludedInterval() > 0) {
+          explainedLead += jump.getInterval();
+        }
+      }
+      unexplainedLead = Math.max(0, correction.getLeadInterval() - explainedLead);
+      previousTimestamp = timestamp;
+    }
+    return unexplainedLead;
   }
 
   private static void addExclusion(Map<Long, Long> intervalsByEnd, long end, long interval) {

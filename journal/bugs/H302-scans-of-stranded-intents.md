@@ -8,7 +8,7 @@
 
 **Fix.** A scan visits the keys in use in its own order, from its cursor on, and at most 256 more than its limit. Its page ends with a cursor before the first key that it has not visited. It joins the queues of at most 16 keys with intents older than 1 s, and continues once those are settled.
 
-That was not enough. At a load of 130 on 32 cores, 17% of the unrelated reads still failed in one run, and 4.8% in the next. A profile showed two nodes sorting the keys: the first range search sorted all 51,000 in one turn, and the leadership then moved. `KeyCache` now sorts 2,048 keys per tick, and range searches wait for that. The script then passed at a load of about 100.
+That was not enough. At a load of 130 on 32 cores, 17% of the unrelated reads still failed in one run, and 4.8% in the next. A profile showed two nodes sorting the keys: the first range search sorted all 51,000 in one turn, and the leadership then moved. `KeyCache` now sorts 2,048 keys per tick, and range searches wait for that. The script then passed at a load of about 100. At ten times its size it found [H810](H810-inherited-intents-depose-each-leader.md), and passed after that fix.
 
 **Cost.** A page over more keys in use than that is shorter, or empty. The first range search among many keys waits one tick for each 2,048. A save is unchanged.
 

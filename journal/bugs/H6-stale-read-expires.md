@@ -15,3 +15,5 @@ It stays open if the other key is absent, or has been written since. Two histori
 **Tests.** `LongOutageReadTest#readsCounterBelowIntent` and `#readsValueBelowIntent` failed before the first fix, and `#readsBlockedKeyWithUnchangedKeys` before the second. `#readsBlockedKeyWithAnotherKey` is the expected failure, and `#readsNoCollectedVersionOfAnotherKey` checks that such a read returns no wrong value.
 
 **Cost.** None.
+
+**Reviewed again,** by reasoning only, with the other bugs of [waiting](../stalled-requests.md). Holding every shard's horizon for a bounded time after an outage begins would only move the 60 s, and would delay erasure as long. Reading each key at a snapshot of its own would return a state that never existed. So the case stays open.

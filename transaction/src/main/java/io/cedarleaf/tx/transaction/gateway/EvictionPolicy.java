@@ -29,7 +29,7 @@ record EvictionPolicy(ProtocolContext context, ShardRpcClient rpcClient) {
 
   /** Returns the largest of candidates, until the others use under half of each limit. */
   Set<ClientRequest> selectVictims(List<ClientRequest> candidates) {
-    long excessCount = candidates.size() - context.options.maxRequestCount() / 2L;
+    int excessCount = candidates.size() - context.options.maxRequestCount() / 2L;
     long excessBytes = -context.options.maxRequestBytes() / 2;
     long budgetBytes = context.environment.getMemoryBudget().getLimitBytes();
     long excessCharge = -budgetBytes / (context.memory.isBudgetLow() ? BUDGET_DIVISOR : 1);

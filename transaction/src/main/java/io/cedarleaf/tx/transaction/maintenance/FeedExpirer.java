@@ -112,8 +112,9 @@ public final class FeedExpirer {
   private boolean lacksDiskSpace(long timestamp, long oracleTimestamp) {
     // mutation retention-feed-grace: replace `leadership.context.hasPassed(diskGraceEndNanos)` with
     // `true`
-    return leadership.context.hasPassed(diskGraceEndNanos)
-            || leadership.log.getDiskShortage() != null
+    boolean isDue =
+        leadership.context.hasPassed(diskGraceEndNanos) || leadership.log.getDiskShortage() != null;
+    return isDue
         ? RetentionLimit.isExceeded(leadership, timestamp, oracleTimestamp)
         : RetentionLimit.isExceededByPin(leadership, timestamp, oracleTimestamp);
   }

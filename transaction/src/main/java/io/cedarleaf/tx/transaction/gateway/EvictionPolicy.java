@@ -29,7 +29,7 @@ record EvictionPolicy(ProtocolContext context, ShardRpcClient rpcClient) {
 
   /** Returns the largest of candidates, until the others use under half of each limit. */
   Set<ClientRequest> selectVictims(List<ClientRequest> candidates) {
-    int excessCount = candidates.size() - context.options.maxRequestCount() / 2L;
+    int excessCount = candidates.size() - context.options.maxRequestCount() / 2;
     long excessBytes = -context.options.maxRequestBytes() / 2;
     long budgetBytes = context.environment.getMemoryBudget().getLimitBytes();
     long excessCharge = -budgetBytes / (context.memory.isBudgetLow() ? BUDGET_DIVISOR : 1);

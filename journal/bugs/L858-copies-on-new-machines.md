@@ -20,4 +20,4 @@ A directory is also relocated if its machine has none of the permanent hardware 
 On three real processes, two copies refused every read, and a whole move served unaided. The hardware addresses were tested only with a directory in place of `/sys/class/net`.
 
 **Cost.** Two current directories of a group that move at once, beside a third that stays, wait for `cluster trust-disks`, which `status` advises. So does one beside an empty disk, and so do two containers that lose their counters together.
-A node whose volumes move to another machine is not trusted automatically until it has been readmitted. Votes and reports have one more field, and the mark needs cluster version 2.
+A node whose volumes move to another machine is not trusted automatically until it has been readmitted. Votes and reports have one more field, which 0.8.0 ignores. [L930](L930-copy-from-before-finalize.md) was a hole in this fix.

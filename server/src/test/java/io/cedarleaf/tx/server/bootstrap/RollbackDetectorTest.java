@@ -556,6 +556,18 @@ class RollbackDetectorTest {
     assertThat(startsUnverified(original)).isFalse();
   }
 
+  @Test
+  @DetectsMutation(
+      name = "rollback-relocated-version",
+      rule = "A copy from before the finalization of an upgrade is relocated too.")
+  void marksACopyOfClusterVersion1AsRelocated() throws Exception {
+    NodeMetadata.Builder metadata = METADATA.toBuilder();
+    metadata.getClusterMapBuilder().clearVersions();
+    Files.delete(witnessFile);
+    runNode(original, metadata.build());
+    assertThat(original.resolve("marks/0.relocated")).exists();
+  }
+
   private void writeInterface(String name, String address, int assignType) throws IOException {
     Files.createDirectories(interfaceDirectory.resolve(name, "device"));
     Files.writeString(interfaceDirectory.resolve(name, "address"), address + "\n");

@@ -63,7 +63,7 @@ public final class ReplicaMarks {
     /** Accompanies QUARANTINED while no majority of the group agrees. */
     INCONSISTENT;
 
-    /** Returns the first cluster version that has this mark. */
+    /** Returns the first cluster version whose releases all know this mark. */
     public int getMinVersion() {
       return this == RELOCATED || this == DORMANT ? 2 : 1;
     }
@@ -202,8 +202,9 @@ public final class ReplicaMarks {
   public static void markReplicas(
       LogDirectory directory, ClusterMap map, int nodeId, Kind kind, IntPredicate groupFilter)
       throws IOException {
-    // Release 0.8.0 would never remove such a mark.
-    if (Upgrades.getActiveVersion(map) >= kind.getMinVersion()) {
+    // Release 0.8.0 removes no later mark. RELOCATED ends with UNVERIFIED, which it does remove.
+    // mutation rollback-relocated-version: delete `kind == Kind.RELOCATED ||`
+    if (kind == Kind.RELOCATED || Upgrades.getActiveVersion(map) >= kind.getMinVersion()) {
       createMarks(directory, map, nodeId, kind, groupFilter);
       directory.sync();
     }

@@ -282,9 +282,9 @@ public final class ReplicaSet implements LoopComponent {
     }
     if (disk.getMarks().hasMark(replica.getGroup(), Kind.UNVERIFIED)) {
       replica.getRaft().reportUnverifiedDisk();
-    }
-    if (disk.getMarks().hasMark(replica.getGroup(), Kind.RELOCATED)) {
-      replica.getRaft().reportRelocatedDisk();
+      if (disk.getMarks().hasMark(replica.getGroup(), Kind.RELOCATED)) {
+        replica.getRaft().reportRelocatedDisk();
+      }
     }
     if (damage.isPresent() || disk.getMarks().hasMark(replica.getGroup(), Kind.DAMAGED)) {
       replica.getHealth().markDamaged(damage.orElse("damage was found before the node restarted"));

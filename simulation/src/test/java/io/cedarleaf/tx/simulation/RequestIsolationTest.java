@@ -60,13 +60,13 @@ class RequestIsolationTest extends ScriptedTest {
   private static final Duration MAX_LATENCY = Duration.ofMillis(500);
 
   /** What a request for a key waits for. */
-  private enum Blocker {
+  enum Blocker {
     DEAD_SHARD,
     KEY_INTENT,
     RANGE_INTENT
   }
 
-  private enum Kind {
+  enum Kind {
     READ,
     STALE_READ,
     CROSS_SHARD_READ,

@@ -16,6 +16,8 @@
 **Fix.** `FullDiskRestart` replaces the JVM, which keeps its process ID. The new one starts the node once 32 MiB are available, or after 30 s, since a start can itself free space. If that start has no space either, the same repeats.
 A failed *sync* still halts the node ([P5](P5-compaction-enospc-retried.md)), and so does a first start without space.
 
+The first version logged a fatal error only after that check. Where the native linker was unusable too, the node then exited without a word, which `FoundingTest#exitsIfANativeLibraryCannotBeLoaded` showed.
+
 **Tests.** `BlockedSyncShutdownTest#resumesAfterAWriteWithoutSpace`, with the mutation `halt-full-disk-restart`. It replaces an expected failure in the simulation, whose nodes have no process to replace.
 
 On three real nodes with 600 MiB each, at 300 saves/s on an overloaded machine, another program kept one disk full for 80 s. That node was ready 23 s after the space had returned, and all records verified. With all three disks full for 50 s, all were ready after 10 s.

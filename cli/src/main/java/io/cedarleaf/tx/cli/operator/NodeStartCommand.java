@@ -130,11 +130,12 @@ final class NodeStartCommand implements Callable<Integer> {
         exitCode = SUPERSEDED_EXIT_CODE;
         logger.error("Halting the node. {}", superseded.getMessage());
       } else {
+        // Logged first, since the native calls that follow can fail too.
+        logger.error("Halting the node after a fatal error: {}", error.toString(), error);
         // mutation halt-full-disk-restart: replace condition with `false`
         if (!isStopping) {
           FullDiskRestart.restartIfDiskIsFull(error);
         }
-        logger.error("Halting the node after a fatal error: {}", error.toString(), error);
       }
     } finally {
       ProcessExit.exitImmediately(exitCode);

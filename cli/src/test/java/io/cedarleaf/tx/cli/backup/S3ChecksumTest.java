@@ -87,7 +87,7 @@ class S3ChecksumTest {
     }
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
-        .isLessThan(frameCount * frame.length * 3L / 2);
+        .isLessThan(3L * frameCount * frame.length / 2);
   }
 
   @Test

@@ -10,6 +10,6 @@
 
 **Cost.** An archive that fails every write delays a promotion by `--retry-timeout`.
 
-**Not changed.** The tester also noted that `unfence` now needs the archive's location at cluster version 1, and `--s3-endpoint` for an object store. Both are upgrade steps. The fence stores no endpoint, so that the command sends credentials only to a host that its operator has named.
+**The rest of P924.** `unfence` without arguments, as in the manual of 0.8.0, failed for an object store and at cluster version 1. The fence now also stores the store's endpoint and region, which only the admin right can set. A fence without an archive is removed with a warning, and the backup restores it if there is a mark. A plain `promote` still fences a live primary: that manual already demanded that no client reach the primary after a promotion.
 
 **Tests.** `ArchiveTest#promotionWaitsForItsMarkAndIncludesTheFilesBeforeIt` and `StandbyClusterTest#unfenceRefusesAfterAPromotion`.

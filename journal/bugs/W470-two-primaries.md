@@ -28,6 +28,6 @@
 
 The primary's nodes, its backup and `unfence` get the same messages in both. A primary that has just restarted is in the same position until its backup has connected. A lease from the archive would decide for the first history, at the price that the second states, and would rest on clocks.
 
-**Cost.** The backup makes two more requests to the target every 2 s. A script that rehearses a promotion must add `--rehearsal`. `unfence` needs the archive, or `--force`; at cluster version 1 it needs its location too.
+**Cost.** The backup makes two more requests to the target every 2 s. A script that rehearses a promotion must add `--rehearsal`. `unfence` needs the archive, or `--force`. At cluster version 1 it checks only an archive that the operator passes, and otherwise relies on the backup.
 
 **Tests.** `StandbyClusterTest#unfenceRefusesAfterAPromotion`, `#backupFencesAPrimaryThatReturnsAfterAPromotion` and `ArchiveTest#backupDoesNotFenceForADismissedTakeover`. A late copy of a failed `unfence` is [L308](L308-late-unfence.md).

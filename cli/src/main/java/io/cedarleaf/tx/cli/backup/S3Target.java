@@ -37,6 +37,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -164,6 +165,17 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
   public void deleteFile(String name) throws IOException {
     callStore(
         name, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  /** Returns three lines: the URL, the endpoint and the region. */
+  @Override
+  public String formatLocation() {
+    S3ServiceClientConfiguration configuration = client.serviceClientConfiguration();
+    return String.join(
+        "\n",
+        toString(),
+        configuration.endpointOverride().orElseThrow().toString(),
+        configuration.region().id());
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -296,9 +297,12 @@ public final class StandbyCommand {
     public Integer call() throws IOException, InterruptedException {
       try (ClusterConnection connection = connectionOptions.connect()) {
         List<MaintenanceState> states = connection.describeShards();
-        if (isForced) {
+        // Neither cluster version 1 nor a fence of release 0.8.0 stores the archive's location.
+        boolean isUnchecked = location == null && findFenceArchive(states).isEmpty();
+        boolean isFenced = states.stream().anyMatch(state -> state.getFenceEpoch() % 2 == 1);
+        if (isForced || (isFenced && isUnchecked)) {
           dismissTakeovers(connection, states);
-        } else if (states.stream().anyMatch(state -> state.getFenceEpoch() % 2 == 1)) {
+        } else if (isFenced) {
           // mutation standby-unfence-mark: delete statement
           checkNoTakeover(connection, states);
         }
@@ -337,20 +341,22 @@ public final class StandbyCommand {
       }
     }
 
+    private static Optional<String> findFenceArchive(List<MaintenanceState> states) {
+      return states.stream()
+          .map(MaintenanceState::getFenceArchive)
+          .filter(name -> !name.isEmpty())
+          .findFirst();
+    }
+
     private PromotionMarks openMarks(ClusterConnection connection, List<MaintenanceState> states)
         throws IOException {
-      String selected =
+      Target target =
           location != null
-              ? location
-              : states.stream()
-                  .map(MaintenanceState::getFenceArchive)
-                  .filter(name -> !name.isEmpty())
-                  .findFirst()
-                  .orElseThrow(() -> new CommandException("the fence names no archive"));
-      if (location == null && targetOptions.lacksEndpoint(selected)) {
-        throw new CommandException(selected + " needs --s3-endpoint");
-      }
-      Archive archive = Archive.openArchive(targetOptions.openTarget(selected));
+              ? targetOptions.openTarget(location)
+              : targetOptions.openLocation(
+                  findFenceArchive(states)
+                      .orElseThrow(() -> new CommandException("the fence names no archive")));
+      Archive archive = Archive.openArchive(target);
       checkPrimary(connection, archive);
       return new PromotionMarks(archive);
     }

@@ -58,7 +58,7 @@ interface Target {
   /** Succeeds also if there is no such file. */
   void deleteFile(String name) throws IOException;
 
-  /** Returns the name of this target for a command that runs in another working directory. */
+  /** Returns what {@link TargetOptions#openLocation} needs in another working directory. */
   default String formatLocation() {
     return toString();
   }

@@ -37,8 +37,15 @@ final class TargetOptions {
         /* ignoreCase= */ true, 0, S3Target.SCHEME, 0, S3Target.SCHEME.length());
   }
 
-  boolean lacksEndpoint(String location) {
-    return isS3(location) && s3Endpoint == null;
+  /** Opens a result of {@link Target#formatLocation}. --s3-endpoint takes precedence. */
+  Target openLocation(String location) {
+    List<String> lines = location.lines().toList();
+    if (!isS3(location) || lines.size() != 3) {
+      return openTarget(location);
+    }
+    return s3Endpoint == null
+        ? S3Target.openTarget(lines.get(0), URI.create(lines.get(1)), lines.get(2))
+        : openTarget(lines.get(0));
   }
 
   Target openTarget(String location) {

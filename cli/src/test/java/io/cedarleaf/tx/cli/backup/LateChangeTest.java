@@ -46,10 +46,7 @@ class LateChangeTest {
       if (seenEpoch > 0) {
         connection.broadcast(MaintenanceRequest.newBuilder().setRaiseFenceEpoch(seenEpoch));
       }
-      if (seenEpoch > 0) {
-        runOn(cluster, "standby", "unfence").assertFailure("the fence names no archive");
-      }
-      runOn(cluster, "standby", "unfence", "--force=" + (seenEpoch > 0)).parseJson();
+      runOn(cluster, "standby", "unfence").parseJson();
 
       for (long lateEpoch = seenEpoch + 1; lateEpoch <= seenEpoch + 2; lateEpoch++) {
         assertThat(

@@ -66,6 +66,9 @@ class S3ChecksumTest {
     target.writeFile("large", "x".repeat(17 << 20));
 
     assertThat(uploads).hasSize(4);
+
+    new TargetOptions().openLocation(target.formatLocation()).writeFile("other", "content");
+    assertThat(uploads).hasSize(5);
   }
 
   @Test

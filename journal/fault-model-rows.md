@@ -150,3 +150,16 @@ A running sum of row hashes would shorten no window, since only a pass over all 
 Outcomes name no keys, so the bytes are equal. For a revived row, C lacks a row that is older than its own state, and a comparison could notice that.
 But C's own loss of that row looks the same, so the result would be a refusal whose only remedy is to choose A, as today. That half was not built.
 If the correct replicas are dead, as in a move off them, every running replica is a copy of one, and nothing is left to compare.
+
+## An independent tester's verdicts
+
+A model that had written none of these fixes judged each row, mostly by reading. It found [L930](bugs/L930-copy-from-before-finalize.md), and agreed with all rows but the four parts below. Those are now known issues, and these fixes are untried.
+
+| Part | ID | Fix left to try |
+|---|---|---|
+| A copy under 250 ms older than a kill | L24 | Before each acknowledgment, store the log's durable end in a memory-mapped outside file, without a sync. A kill keeps the page cache, and a power cut leaves the file only behind. Measure the stalls of that page |
+| State without a checksum, and wrong computations | W37 | Checksums on that state, and a second execution on a follower. The argument of row 11 is wrong here, since the final record has the fingerprint of the real steps |
+| A hidden or revived row is served | W37 | Confirm reads and conditions on a second replica, at least those that find nothing. `ReplicaComparisonTest#neverServesARemovedRowAsAbsent` is the expected failure |
+| Such a row is copied | L25 | A running sum of row hashes for each group. The rejection above overlooked that a snapshot is a pass over all rows, so its source would find its own damage |
+
+It also proposed two narrowings: a peer that keeps running could remember a node's counter from its heartbeats, and the packaged systemd unit could expose the VMClock device.

@@ -138,6 +138,16 @@ final class RolledBackDiskTest {
     assertThat(cluster.commitValue()).isGreaterThan(index);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsWithAllDisksUnverified(boolean isNodeCDemoted) {
+    long index = commitWithoutNodeC();
+    cluster.runTicks(isNodeCDemoted ? RaftOptions.DEFAULT.demotionTicks() + 20 : 1);
+    cluster.nodes.forEach(node -> node.restartWith(node.disk.createUnverifiedCopy()));
+    cluster.awaitConvergence(index);
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+  }
+
   @Test
   @DetectsMutation(
       name = "raft-unverified-beside-lost-non-voter",

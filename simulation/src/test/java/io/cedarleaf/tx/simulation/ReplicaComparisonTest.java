@@ -20,6 +20,7 @@ import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -354,6 +355,15 @@ class ReplicaComparisonTest extends ScriptedTest {
     assertThat(readNoteWithoutItsNewestRow()).containsExactly(ByteString.EMPTY);
 
     assertAllReplicasBecomeCorrect();
+  }
+
+  @Test
+  void neverServesARemovedRowAsAbsent() {
+    List<ByteString> values = readNoteWithoutItsNewestRow();
+
+    assertAllReplicasBecomeCorrect();
+    KnownBug.expectFailure(
+        "W37", "values", () -> assertThat(values).as("values").doesNotContain(ByteString.EMPTY));
   }
 
   /** The same limit, for a tombstone. */

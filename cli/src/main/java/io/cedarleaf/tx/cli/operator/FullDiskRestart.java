@@ -35,8 +35,7 @@ final class FullDiskRestart {
   static void restartIfDiskIsFull(Throwable error) {
     if (NoSpaceErrors.isRefusedWrite(error)) {
       logger.error(
-          "The disk has no space left, so the node starts again once it has: {}",
-          error.toString());
+          "The disk has no space left, so the node starts again once it has: {}", error.toString());
       ThreadPinner.runUnpinned(FullDiskRestart::restartJvm);
     }
   }

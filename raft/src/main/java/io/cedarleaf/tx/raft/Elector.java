@@ -214,6 +214,10 @@ final class Elector {
     // !state.applier.getStoreState().isDamaged()`
     if (isNamed && canCampaign() && !state.applier.getStoreState().isDamaged()) {
       startVote(Election.createTransferVote(state, transfer));
+      // This vote has no rival, and may need the grant of a leader that hands over because it is
+      // slow. A retry would discard that grant.
+      // mutation raft-transfer-vote-timeout: delete statement
+      deadlineTick = state.nowTick + 2L * state.options.maxElectionTicks();
     }
   }
 

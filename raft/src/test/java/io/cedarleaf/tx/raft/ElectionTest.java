@@ -74,6 +74,25 @@ final class ElectionTest {
 
   @Test
   @DetectsMutation(
+      name = "raft-transfer-vote-timeout",
+      rule = "The vote of a transfer waits for the late grant of the previous leader.")
+  void winsATransferWithTheLateGrantOfThePreviousLeader() {
+    long term = nodeA.replica.getTerm();
+    cluster.getNode(1).stop();
+    nodeA.diskStalled = true;
+    nodeA.runTurn(raft -> assertThat(raft.transferLeadership(nodeC.id)).isTrue());
+    cluster.runTicks(RaftOptions.DEFAULT.minElectionTicks() - 1);
+    assertThat(cluster.getLeader()).isNull();
+
+    nodeA.diskStalled = false;
+    cluster.drainIo();
+
+    assertThat(cluster.getLeader()).isSameAs(nodeC);
+    assertThat(nodeC.replica.getTerm()).isEqualTo(term + 1);
+  }
+
+  @Test
+  @DetectsMutation(
       name = "raft-failing-store-ignores-transfer",
       rule = "A replica with a failing store ignores a leadership transfer.")
   void ignoresATransferToAReplicaWithAFailingStore() {

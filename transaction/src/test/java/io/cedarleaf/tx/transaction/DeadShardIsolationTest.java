@@ -181,6 +181,16 @@ class DeadShardIsolationTest extends Scenario {
     network.hold(TestNetwork.isTo(home.getLeader()));
     startScan(createScan(HOME_KEY));
     cluster.advanceMillis(200);
+    assertHealthyShardServesScanAfterBurst();
+  }
+
+  @Test
+  void scansAtStartOfOutageDelayNoScanOfHealthyShard() {
+    network.hold(TestNetwork.isTo(home.getLeader()));
+    assertHealthyShardServesScanAfterBurst();
+  }
+
+  private void assertHealthyShardServesScanAfterBurst() {
     for (int count = 0; count < 500; count++) {
       var scan = Request.newBuilder().setScan(createScan(HOME_KEY));
       submit(gateway, scan.setTimeoutMillis(60_000));

@@ -99,6 +99,7 @@ final class FullDiskScenario implements AutoCloseable {
         saves.failedSaves(),
         problems);
     Files.delete(otherFile);
+    CompetingClients.repeatUntilServed(_ -> writeItems(clients, "resumed", TRANSACTION_BYTES));
     run.injector.waitUntilHealthy();
   }
 

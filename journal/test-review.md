@@ -532,6 +532,6 @@ Two independent testers, both models, compared these tests with their earlier fo
 | `RolledBackDiskTest` | A whole move used relocated disks instead of merely unverified ones | Weaker, and restored as `startsWithAllDisksUnverified` |
 | `FullDiskScenario` | It dropped the write right after space returns | Weaker, and restored |
 | `DeadShardIsolationTest#scansOfDeadShardDelayNoScanOfHealthyShard` | One scan and 200 ms precede the burst | Weaker, and restored as `scansAtStartOfOutageDelayNoScanOfHealthyShard` |
-| `BlockedSyncShutdownTest#exitsAfterItsDecommissionIfSyncsBlock` | It waits 60 s for the exit instead of 20 | Looser timing, accepted: no test asserts speed. Without the fix of H87, the node waits for a sync that the test never releases, so any limit fails |
+| `BlockedSyncShutdownTest#exitsAfterItsDecommissionIfSyncsBlock` | It waits 60 s for the exit instead of 20 | Looser timing, accepted: no test asserts speed. Without the fix of H87, the node waits for a sync that the test never releases, so any limit fails. With the fix removed, the test failed at `hasExited` |
 
 `ReadChecker` still calls an empty first page with a cursor malformed, although [such a page is legal](skipped-rows.md). It needs over 1,000 skipped keys, over 256 keys in use, or more than 16 keys in use with 16 stalled ones. By reading, the random workload's scans cover at most 16 keys, so no seed meets one. A workload that scans larger ranges must relax this check first.

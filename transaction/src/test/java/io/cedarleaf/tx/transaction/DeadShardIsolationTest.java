@@ -222,6 +222,30 @@ class DeadShardIsolationTest extends Scenario {
     assertThat(cluster.getEventCount(Event.VALIDATION_BLOCKED)).isEqualTo(blockedCount);
   }
 
+  @Test
+  @DetectsMutation(
+      name = "queue-parked-writer",
+      rule = "A commit that waits for a stranded intent is no writer of its other keys.")
+  void blockedCommitsMakeNoOtherKeyRefuseItsWriters() {
+    strandIntents(put(KEY, OLD, ANY));
+    Key title = key(KEY.getPartition(), "title");
+    for (int round = 0; round < 8; round++) {
+      for (int count = 0; count < 10; count++) {
+        startCommit(PARTICIPANT, put(KEY, NEW, ANY), put(title, NEW, ANY));
+      }
+      participant.holdCommits();
+      List<PendingResponse> writes =
+          List.of(
+              startCommit(PARTICIPANT, put(title, OLD, ANY)),
+              startCommit(PARTICIPANT, put(title, OLD, ANY)));
+      cluster.advanceMillis(20);
+      participant.releaseCommits();
+      cluster.advanceMillis(400);
+
+      writes.forEach(PendingResponse::awaitCommit);
+    }
+  }
+
   private void strandIntents(Step... steps) {
     home.holdCommits();
     startCommit(id, steps);

@@ -24,7 +24,14 @@ record PromotionMarks(Archive archive) {
   /** That standby no longer follows, but the primary may serve. */
   private static final String REHEARSAL_SUFFIX = ".rehearsal";
 
-  /** Keeps an earlier mark. The standby gets at least the commits up to timestamp. */
+  /** A promotion of that standby has a time limit, so the timestamp in its mark proves nothing. */
+  private static final String LIMIT_SUFFIX = ".limit";
+
+  void writeLimitMark(String standbyId) throws IOException {
+    archive.reopenArchive().guardTarget().writeFileIfAbsent(PREFIX + standbyId + LIMIT_SUFFIX, "");
+  }
+
+  /** Keeps an earlier mark. Without a limit, the standby gets the commits up to timestamp. */
   void writeMark(String standbyId, boolean isRehearsal, long timestamp) throws IOException {
     archive
         .reopenArchive()
@@ -49,7 +56,8 @@ record PromotionMarks(Archive archive) {
   boolean hasAllCommits(String standbyId, long end) throws IOException {
     byte[] content = archive.target().readFile(PREFIX + standbyId + TAKEOVER_SUFFIX, 64);
     Long start = content == null ? null : Longs.tryParse(new String(content, UTF_8));
-    if (start == null) {
+    // mutation standby-limit-mark: replace condition with `start == null`
+    if (start == null || listStandbyIds(LIMIT_SUFFIX).contains(standbyId)) {
       return false;
     }
     ArchiveContent listing = archive.listContentFrom(start);

@@ -122,8 +122,10 @@ final class Standby {
     // No shard advances from here on, until shard 0 has decided on a timestamp or on resuming.
     states = restorer.sendToAllShards(proposal);
     abandonIfPassed(maxTimestamp);
-    // mutation standby-promotion-mark: replace `markArchive(isRehearsal, end)` with `null`
-    IOException markFailure = markArchive(isRehearsal, end);
+    boolean isLimited = maxTimestamp != null;
+    // mutation standby-promotion-mark: replace `markArchive(isRehearsal, end, isLimited)` with
+    // `null`
+    IOException markFailure = markArchive(isRehearsal, end, isLimited);
     // A concurrent fence either sees the mark, or has its last file in this second listing.
     // mutation standby-listing-after-mark: replace condition with `false`
     if (!isDecided) {
@@ -151,7 +153,7 @@ final class Standby {
     checkLoaded();
     restorer.finishRestore(RestoreFinish.newBuilder(), new ExpiryDates(history, timestamp), states);
     // A failing archive delays the promotion, but does not prevent it.
-    if (markFailure != null && markArchive(isRehearsal, timestamp) != null) {
+    if (markFailure != null && markArchive(isRehearsal, timestamp, isLimited) != null) {
       throw new CommandException(
           "the cluster serves, but run this command again. "
               + NO_MARK_MESSAGE
@@ -161,13 +163,16 @@ final class Standby {
   }
 
   /** Returns the last failure, unless the archive is marked or may only be read. */
-  private @Nullable IOException markArchive(boolean isRehearsal, long timestamp)
+  private @Nullable IOException markArchive(boolean isRehearsal, long timestamp, boolean isLimited)
       throws InterruptedException {
     var marks = new PromotionMarks(archive);
     String standbyId = connection.map.getClusterId();
     long startNanos = System.nanoTime();
     while (true) {
       try {
+        if (isLimited && marks.listTakeovers().contains(standbyId)) {
+          marks.writeLimitMark(standbyId);
+        }
         if (!isPromoted() || !marks.listRehearsals().contains(standbyId)) {
           marks.writeMark(standbyId, isRehearsal, timestamp);
         }

@@ -732,6 +732,26 @@ class ArchiveTest {
         });
   }
 
+  @Test
+  @DetectsMutation(
+      name = "standby-limit-mark",
+      rule = "The mark of an interrupted promotion proves nothing after one at an earlier time.")
+  void markOfInterruptedPromotionProvesNothingAfterOneAtAnEarlierTime() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          writeChanges(105, 140);
+          var marks = new PromotionMarks(archive);
+          String standbyId = connection.map.getClusterId();
+          marks.writeMark(standbyId, /* isRehearsal= */ false, 140);
+          assertThat(marks.hasAllCommits(standbyId, 140)).isTrue();
+
+          assertThat(createStandby(connection).promoteCluster(120L)).isEqualTo(120);
+
+          assertThat(marks.hasAllCommits(standbyId, 140)).isFalse();
+        });
+  }
+
   /** The primary's clocks step 8 h forward once the standby has a value with a TTL of 2 h. */
   @Test
   void copiesKeepTheDateOfExpiryOfLaggingTimestamps() throws Exception {

@@ -631,6 +631,8 @@ public final class Validation implements Waiter {
       if (blocker instanceof Intent intent && intent.hasExceededMaxAge(leadership.context)) {
         // Its home may be down for long, and adds to the key must continue meanwhile.
         releaseClaim();
+        // mutation queue-parked-writer: delete statement
+        validator.writers.removeFromOtherKeys(keys.subList(0, keyCount), intent);
         validator.settler.settleForWriter(intent, isOlderThan(intent));
         waitForHome(intent, /* isForConflict= */ false);
         return;

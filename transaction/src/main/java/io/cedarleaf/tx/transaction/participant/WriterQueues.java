@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.Access;
+import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -101,6 +102,15 @@ final class WriterQueues {
         }
       }
     }
+  }
+
+  /** Stops counting a writer that waits for intent, on the keys that others can write meanwhile. */
+  void removeFromOtherKeys(List<KeySteps> keys, Intent intent) {
+    removeWriter(
+        keys.stream()
+            .filter(steps -> steps.isQueued)
+            .filter(steps -> steps.key.getUses().stream().noneMatch(use -> use.claim == intent))
+            .toList());
   }
 
   private static boolean isBlindWrite(KeySteps steps) {

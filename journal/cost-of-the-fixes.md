@@ -20,3 +20,40 @@ The first phase of 0.8.0's first run was void, since the host starved the machin
 **Result.** No cost in CPU time or latency shows. A save allocates about 1,200 to 1,600 bytes more, or 15%. It was [traced later](inlining-and-allocation.md#the-allocation), mostly to less inlining under the new JIT options.
 
 **Not measured:** feeds and backups at the peak rate, reads of compressed values from the store, and the fixes after `db164d94`, among them [H550](bugs/H550-full-backlog-waits-for-write-delay.md) and [H551](bugs/H551-outage-backlog-enters-at-one-node.md).
+
+## The later fixes
+
+This compares `9172e53d` with `9562e5c5`, 60 commits later, so again no difference can be attributed to one fix.
+Among the changes that could cost a save something are the iterator bounds and span lookups for [skipped rows](skipped-rows.md#cost), the handling of [stalled requests](stalled-requests.md), and [RocksDB's checksums of entries in memory](fault-model-rows.md#missing-and-revived-rows).
+
+`tools/benchmark/headline --ram-disk --users 200000 --warm-up-seconds 40 --phase-seconds 15`, three alternating runs of each commit, the older first, on an otherwise idle 32-core AMD EPYC virtual machine whose host had other tenants. Each cell is in run order, and every run verified.
+
+| At 40,000 saves/s | `9172e53d` | `9562e5c5` |
+|---|---|---|
+| Commit p50, all up, ms | 4.96, 4.80, 6.85 | 6.43, 10.6†, 6.14 |
+| Commit p99, all up, ms | 40.7, 9.54, 13.9 | 15.9, 29.1†, 14.0 |
+| Commit p50, one down, ms | 9.28, 6.08, 8.26 | 7.17, 31.2†, 4.13 |
+| Commit p99, one down, ms | 20.6, 15.5, 18.4 | 16.3, 96.8†, 20.0 |
+| Failed saves, all up | 0, 0, 0 | 0, 0†, 0 |
+| Failed saves, one down | 0, 0, 0 | 0, 0†, 0 |
+| CPU per save, all up, µs | 399, 363, 361 | 371, 358†, 369 |
+| CPU per save, one down, µs | 233, 232, 235 | 245, 226†, 245 |
+| Allocated bytes per save, all up | 10,507; 10,656; 9,931 | 10,326; 9,925†; 10,392 |
+| Allocated bytes per save, one down | 8,311; 8,863; 8,437 | 9,232; 8,715†; 9,375 |
+| Log syncs per save, one down | 0.32, 0.52, 0.36 | 0.44, 0.13†, 0.69 |
+| Steal time, all up, cores | 0.01, 0.03, 0.64 | 0.24, 1.64†, 0.19 |
+| Steal time, one down, cores | 0.38, 0.00, 0.03 | 0.00, 1.59†, 0.00 |
+| The virtual cores' wait for the host, whole run, s | 49, 77, 318 | 28, 246†, 109 |
+
+No phase was void. † marks the run that came closest: the host withheld 1.6 cores in both of its phases, and the generator's lag was 7.1 and 9.8 ms, where more than 10 ms voids a phase. The medians below include it.
+
+**Result.** No save failed, and no cost in latency shows: each median p50 and p99 of `9562e5c5` lies within the range of `9172e53d`. Those ranges are wide, so a cost of a few milliseconds could be missed. With all nodes up, the same holds for the median CPU time (363 to 369 µs) and allocation (10,507 to 10,326 bytes).
+
+With one node down, a cost is possible, but these runs do not establish it:
+
+- The median CPU time rose from 233 to 245 µs, or 5%. The 12 µs exceed the spread of the older commit's runs, 3 µs, but not that of the newer one's, 19 µs. The loops' part did not rise: 143, 141 and 144 µs before, and 144, 131† and 142 µs after.
+- The median allocation rose from 8,437 to 9,232 bytes, or 9%. The 795 bytes exceed both spreads, 552 and 660 bytes, but the ranges overlap.
+
+In both figures, the two runs without † lie above every run of `9172e53d`. Neither difference was traced.
+
+**Not measured:** a real disk, the peak rate, feeds, backups, and the fixes after `9562e5c5`.

@@ -14,3 +14,5 @@ It refuses the offer, so the sender retains nothing meanwhile. The offer has a n
 **Test.** `InstallPacingTest`, with the mutation `repair-install-awaits-collection`. It shows the pacing only, because the simulated store's blobs take no space on the disk whose shortage a node reports. The run on six machines was not repeated, and the 10 s are not tuned.
 
 **Cost.** On a disk that stays below two reserves, a node's return takes 10 s longer for each shard of a loop.
+
+**Question for real machines.** On 15 four-core machines with disks of 8 GiB, at 40,000 saves/s and with a default continuous backup, do the power loss and the return of a zone still fail saves after these two rules? One machine cannot carry that load.

@@ -16,3 +16,16 @@ It refuses the offer, so the sender retains nothing meanwhile. The offer has a n
 **Cost.** On a disk that stays below two reserves, a node's return takes 10 s longer for each shard of a loop.
 
 **Question for real machines.** On 15 four-core machines with disks of 8 GiB, at 40,000 saves/s and with a default continuous backup, do the power loss and the return of a zone still fail saves after these two rules? One machine cannot carry that load.
+
+**Answer: yes, so the bug is still open.** In [one run of 9562e5c5](H331-returning-zone-fails-saves.md#two-cycles-on-9562e5c5), the first return failed 212,467 saves and the second 2,199,135. The reserve was 793 MiB.
+
+| | First return | Second return |
+|---|---:|---:|
+| Refusals with `DISK_FULL` | 44,624 | 1,825,852 |
+| Free space of the ten senders while the zone was down, lowest sample of each | 2.5 to 2.7 GiB | 1.9 to 2.1 GiB |
+| The same during the return | 0.94 to 1.56 GiB | 1.00 to 1.57 GiB |
+| Senders that fell below their reserve | 1 of 10 | 7 of 10 |
+| Returning nodes that fell below their reserve | 2 of 5 | 4 of 5, and three of them below half of it |
+
+H840's rule needs two reserves, 1.55 GiB, on both other replicas, and nearly every sender fell below that during a return. That is the likely reason why it did not help; the leaders' decisions were not recorded.
+The pacing did not keep the returning nodes above their reserve either. Two of them fell below it again after they had become ready.

@@ -65,7 +65,7 @@ The table omits the failed saves of the first minute, which come from the step t
 
 After the feed's expiry, the worst p99 of 4 s was 2,195 ms in A, and 174 ms in F. The returning nodes were ready after 159 to 253 s in E, and after 105 and 119 s in F.
 
-**So a repair no longer overloads the cores, but on disks of 8 GiB it still fills them.** No run had larger disks.
+**So a repair no longer overloads the cores, but on disks of 8 GiB it still fills them.** No run had larger disks. [A later run](bugs/H331-returning-zone-fails-saves.md#two-cycles-on-9562e5c5) was overloaded again.
 
 Run D showed two faults of changes that were made at the same time:
 

@@ -6,7 +6,7 @@
 
 **Cause.** An install erases its group's rows, but their blobs share files with the other groups. They are freed only after a flush, a sweep that samples each file, and a lookup of every blob. Meanwhile `InstallSpace.tryReserveSpace` admits installs down to half a reserve, while one voter below a whole reserve stops its shards' writes.
 
-**Fix.** Two rules. Since [H840](H840-one-full-disk-stops-writes.md), the returning node's disk refuses no save while the other replicas have two reserves. And below two reserves, a loop accepts a snapshot that replaces rows only 10 s after the previous one has ended, so that the collector keeps up.
+**Attempt.** Two rules. Since [H840](H840-one-full-disk-stops-writes.md), the returning node's disk refuses no save while the other replicas have two reserves. And below two reserves, a loop accepts a snapshot that replaces rows only 10 s after the previous one has ended, so that the collector keeps up.
 It refuses the offer, so the sender retains nothing meanwhile. The offer has a new field that says whether commits wait for the receiver; such a snapshot is never delayed.
 
 **Rejected.** Waiting for a reclamation, the first plan: that rewrites every blob file with any garbage at full speed, which the peak cannot afford.
@@ -29,3 +29,5 @@ It refuses the offer, so the sender retains nothing meanwhile. The offer has a n
 
 H840's rule needs two reserves, 1.55 GiB, on both other replicas, and nearly every sender fell below that during a return. That is the likely reason why it did not help; the leaders' decisions were not recorded.
 The pacing did not keep the returning nodes above their reserve either. Two of them fell below it again after they had become ready.
+
+**So the pacing is removed,** with its field and its test; commit 39df6826 has them. It showed no gain, and the returns took 229 to 432 s, against 159 to 253 s on other hosts before it. The build without it has not run on real machines. H840's rule stays for its own bug.

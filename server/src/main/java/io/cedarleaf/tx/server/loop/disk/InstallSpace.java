@@ -1,12 +1,10 @@
 package io.cedarleaf.tx.server.loop.disk;
 
-import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.server.loop.context.LoopContext;
 import io.cedarleaf.tx.storage.file.DiskBudget;
 import io.cedarleaf.tx.storage.file.DiskBudget.Use;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.mvcc.LoopStore;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,9 +13,6 @@ import java.util.Map;
  * blob files, so one that does not fit waits until those are rewritten.
  */
 public final class InstallSpace {
-  /** Time for the flush, the sweep and the collection that free the rows of one install. */
-  private static final long COLLECTION_NANOS = Duration.ofSeconds(10).toNanos();
-
   private final LoopContext context;
   private final DiskSpaceMonitor monitor;
   private final LoopStore store;
@@ -28,7 +23,6 @@ public final class InstallSpace {
 
   private boolean reclaiming;
   private long erasureCount;
-  private long collectionEndNanos;
   private boolean flushing;
 
   /** The chunks of moves that the measured space may not include yet. */
@@ -43,22 +37,11 @@ public final class InstallSpace {
     this.monitor = monitor;
     this.store = store;
     this.keyValueStore = keyValueStore;
-    collectionEndNanos = context.getNowNanos();
   }
 
   /** Notes that the rows of a group have become garbage. */
   public void reportErasure() {
     erasureCount++;
-  }
-
-  /**
-   * Returns whether the rows that earlier installs have replaced should be freed before the next
-   * one. An exhausted disk stores no chunk, so an erasure can only free space there.
-   */
-  public boolean awaitsCollection() {
-    return !monitor.hasSpareSpace()
-        && monitor.getSpace() != DiskSpace.DISK_SPACE_EXHAUSTED
-        && (hasReservedBytes() || context.getNowNanos() - collectionEndNanos < 0);
   }
 
   /** Returns whether the install of group may start. If not, frees space; call it again later. */
@@ -81,8 +64,7 @@ public final class InstallSpace {
 
   public void releaseSpace(int group) {
     Long sizeBytes = reservedBytesByGroup.remove(group);
-    if (sizeBytes != null && sizeBytes > 0) {
-      collectionEndNanos = context.getNowNanos() + COLLECTION_NANOS;
+    if (sizeBytes != null) {
       context.getNodeResources().diskBudget().release(sizeBytes);
     }
   }

@@ -67,8 +67,7 @@ public final class SnapshotReceiver implements LoopComponent {
     } else if (install == null
         && message.hasOffer()
         && (!replica.getVersion().acceptsSnapshot(message.getOffer().getMetadata())
-            || awaitsExport(replica, message.getOffer())
-            || awaitsCollection(replica, message.getOffer()))) {
+            || awaitsExport(replica, message.getOffer()))) {
       sendStatus(group, sourceId, transferId, 0, SnapshotStatus.REFUSED);
     } else if (install == null
         && message.hasOffer()
@@ -125,21 +124,13 @@ public final class SnapshotReceiver implements LoopComponent {
     return exporter.isPending(replica.getGroup());
   }
 
-  private boolean awaitsCollection(ReplicaDriver replica, SnapshotOffer offer) {
-    // mutation repair-install-awaits-collection: replace `offer.getDeferrable()` with `false`
-    return offer.getDeferrable() && hasRows(replica) && disk.getInstallSpace().awaitsCollection();
-  }
-
   /** A sender that finds damage halfway would otherwise have cost the group a second copy. */
   private static boolean needsVerification(ReplicaDriver replica, SnapshotOffer offer) {
     // mutation repair-verified-snapshot: replace `!offer.hasVerifiedBytes()` with `false`
-    return !offer.hasVerifiedBytes() && hasRows(replica);
-  }
-
-  private static boolean hasRows(ReplicaDriver replica) {
-    return replica.isDamaged()
-        || replica.getRaft().getStoreState() instanceof StoreState.Diverged
-        || replica.getCompletedIndex() > 0;
+    return !offer.hasVerifiedBytes()
+        && (replica.isDamaged()
+            || replica.getRaft().getStoreState() instanceof StoreState.Diverged
+            || replica.getCompletedIndex() > 0);
   }
 
   private boolean acceptOffer(ReplicaDriver replica, int sourceId, SnapshotMessage message) {

@@ -192,7 +192,6 @@ public final class SnapshotSender implements LoopComponent {
       SnapshotOffer.Builder offer =
           SnapshotOffer.newBuilder()
               .setTerm(request.term())
-              .setDeferrable(request.yieldsToSaves())
               .setLossTerm(replica.getLastLoss().getTerm())
               .setMetadata(replica.getRaft().getAppliedMetadata());
       verifiedBytes.ifPresent(offer::setVerifiedBytes);

@@ -671,6 +671,7 @@ final class VersionedStore implements ReplicaStore {
     collector.stop();
     collector = new GarbageCollector(keys, store, environment);
     filter = new FinalRecordFilter();
+    filterChanged = false;
     filterLoaded = true;
     lostValues.applyIndex(LostValueIndex.EMPTY);
     expiries.resetMinExpiresAt();

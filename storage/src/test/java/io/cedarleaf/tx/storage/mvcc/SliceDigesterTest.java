@@ -97,6 +97,21 @@ class SliceDigesterTest {
   }
 
   @Test
+  void rebuiltReplicaMatchesASourceWithoutFinalRecords() {
+    var checkpoint = SnapshotMetadata.newBuilder().setIndex(1).build();
+    plain.writeCheckpoint(checkpoint);
+    collecting.putCommitRecord(
+        ID.getHigh(), ID.getLow(), /* fingerprint= */ 1, /* commitTimestamp= */ 1);
+
+    collecting.deleteAllRows();
+    environment.<Boolean>awaitResult(
+        done -> collecting.finishInstall(checkpoint, () -> done.accept(true)));
+
+    assertThat(computeDigest(collecting, START, Long.MAX_VALUE))
+        .isEqualTo(computeDigest(plain, START, Long.MAX_VALUE));
+  }
+
+  @Test
   void hashDependsOnContentOfEveryKindOfRow() {
     List<Consumer<ByteString>> writes =
         List.of(

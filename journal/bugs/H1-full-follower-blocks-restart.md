@@ -28,3 +28,5 @@ Such a follower is a failed replica, and another restart in the 25 s before its 
 **Test.** `FullDiskBacklogTest#servesReadsAfterRestartBesideFollowerWithoutRoomForItsBacklog`, an expected failure before, with the mutation `raft-full-disk-early-demotion`.
 
 **Cost.** If another voter dies in those 25 s, freeing the space no longer ends the stall: the group waits for the dead voter or for `trust-disk`. A restart within those two heartbeats still stalls it, as beside a dead node ([H17](H17-stalls-for-safety.md)).
+
+**Expected failure.** `KnownOutagesTest#servesReadsAfterRestartBeforeTheDemotionOfAFollowerThatDropsEntries`. Its assertion holds if the restart comes 1 s later.

@@ -11,3 +11,5 @@
 **Tests.** `DeadShardIsolationTest#scansOfDeadShardDelayNoScanOfHealthyShard` was the expected failure. `#blockedScansDelayNoOtherScan`, `#requestsForDeadShardLeaveRoomForABurst` and `RequestIsolationTest` are new.
 
 **Cost.** A save pays for a few more branches, which was not measured. A large request that waits for an outage can end before its timeout once half of the node's memory budget is in use.
+
+**What remains.** Beyond a quarter of a loop's request limit, stalled requests keep their credits. The expected failure is `DeadShardIsolationTest#blockedScansBeyondTheLimitOfStalledRequestsDelayNoOtherScan`, with 400 blocked scans where that quarter is 256. Its assertion holds with 250. No test covers the keys that waiting commits hold in memory.

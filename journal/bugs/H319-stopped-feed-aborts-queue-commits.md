@@ -11,3 +11,5 @@
 **What remains.** After a restart, the first scan passes the tombstones once, in pages of 1,000. A range check that comes before any scan can still time out then, but its retry continues where it ended.
 
 **Tests.** `SkippedRowsTest#rangeCheckSkipsNoKeysThatStoppedFeedRetains` and `#abortNamesRangeSearchThatOutlastsTimeout`, and `KeySummaryTest`. In the tester's script, the first scan now takes one page and 0.2 s, and the commit 0.1 s.
+
+**Expected failure.** `KeySummaryTest#firstScanAfterRestartPassesFewDeletedKeys` counts 7,507 cursor moves for 5,000 deleted keys. Its assertion holds without the restart.

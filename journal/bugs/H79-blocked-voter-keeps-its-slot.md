@@ -42,3 +42,5 @@ The stall remained if the disk blocked within 1.5 s before the demotion, or 6.5 
 **Cost.** Each demotion takes one more sync.
 
 **What safety requires.** A disk can still block in the one round trip between that entry and the demotion. A leader must act on the newest membership in its log, since it cannot know who else holds it, so it cannot withdraw the demotion.
+
+**Expected failure.** `DemotionTest#commitsWithAVoterThatReturnsBesideADiskThatBlocksDuringItsDemotion`. Its assertion holds if the disk blocks before the empty entry.

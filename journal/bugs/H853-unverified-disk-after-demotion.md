@@ -13,4 +13,6 @@
 
 An outside counter on a volume that moves with the node avoids the wait.
 
-**Test.** `RolledBackDiskTest#recoversACopyOfOneOfTwoVotersOnceTheDemotedOneReturns` asserts the wait, and `ModelCheckTest#losesNoCommitThroughACopyAfterAnAutomaticTrust` finds the loss without it. There is no expected failure, since it would contradict both.
+**Test.** `RolledBackDiskTest#recoversACopyOfOneOfTwoVotersOnceTheDemotedOneReturns` asserts the wait, and `ModelCheckTest#losesNoCommitThroughACopyAfterAnAutomaticTrust` finds the loss without it.
+
+**Expected failure.** `KnownOutagesTest#servesReadsIfVoterLosesItsOutsideCounterAfterTheDemotionOfADeadNode` states the availability that the wait costs. Its assertion holds if the voter keeps its counter. A fix must give the nodes a way to tell the two histories apart, or it fails the two tests above.

@@ -17,3 +17,5 @@ After 5 s it restarts the replica with a new nonce if the lowest group admits th
 **Cost.** A superseded process can run for 5 s longer, without the replicas that know of it.
 
 **Open.** If the lowest group admits neither at that moment, both still exit. The result is one node down.
+
+**Expected failure.** `KnownOutagesTest#keepsOneOfTwoProcessesWithTheSameNodeIdWhileItsLowestGroupHasNoLeader`. Its assertion holds if that group's messages are delivered.

@@ -13,3 +13,5 @@
 **Cost.** After a real downtime, what was due during it stays for up to an hour longer, and `status` reports a downtime of over 10 minutes for that hour. Each loop that leads a shard asks for the history once a second, less often in a large cluster. The history, and the start of a staged transaction or pin, need cluster version 2.
 
 **What remains.** Clocks that stay wrong for over an hour have the old effects on lifetimes and IDs.
+
+**Expected failures.** `ClockJumpTest#valueOutlivesFutureClocksThatLastOverAnHour` and `#newIdCommitsAfterFutureClocksThatLastOverAnHour`. Both assertions hold if the clocks are corrected after 50 minutes. Until the correction, the nodes cannot tell that history from the one in `#downtimeCountsAfterAnHour`.

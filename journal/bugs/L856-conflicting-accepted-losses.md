@@ -1,6 +1,6 @@
 # L856: of two accepted losses that list each other's nodes, one was discarded
 
-**Found by** the author of the [recovery protocol](../recovery-protocol.md), a model, who made it a row of the fault model. **Fixed.**
+**Found by** the author of the [recovery protocol](../recovery-protocol.md), a model, who made it a row of the fault model. **Fixed** from cluster version 2 on.
 
 **Symptom.** A is recovered with B and C listed as lost, and B with A and C. Both serve. When they meet, each group keeps the recovery with the later wall-clock time.
 With a wrong clock that is the earlier one, and the commits that followed the last command are discarded.
@@ -32,3 +32,5 @@ After a loss, the first Raft message of a later one from each node is dropped an
 
 **Limits.** A recovery whose loss no map has recorded has never served, and is in no history. Its term can still win, which is [L307](../../docs/known-issues.md).
 By reading, a node that missed both recoveries can pass the higher term on to the other side. That side's group then waits for another accepted loss.
+
+**Open at cluster version 1.** Until an upgrade from 0.8.0 is finalized, no map has a history. The expected failure is `SeparateRecoveryTest#conflictingRecoveriesKeepTheirCommitsBeforeTheUpgradeIsFinalized`, whose assertion holds at version 2.

@@ -13,3 +13,5 @@ The same mistake was in the leader: it could queue the expiry of an old feed beh
 **Tests.** `LateAdministrationTest`, `PausedAdministrationTest`, `FeedAdministrationTest`, and `feed.test.ts` for TypeScript and HTTP.
 
 **Left.** If a caller sends no timestamp, as the clients of 0.8.0 do, a copy that waits in front of a paused node counts as new. No node can tell it from a new request. The bug also remains until the upgrade is finalized.
+
+**Expected failure.** `LateAdministrationTest#keepsTheNextFeedAfterALateDeletionWithoutATimestamp`. Its assertion holds if the late deletion has a timestamp.

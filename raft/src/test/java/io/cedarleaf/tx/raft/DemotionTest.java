@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -117,6 +118,29 @@ final class DemotionTest {
 
     long lastIndex = nodeA.replica.getLastIndex();
     assertThat(nodeA.replica.getCommitIndex()).as("commitIndex").isEqualTo(lastIndex);
+  }
+
+  @Test
+  void commitsWithAVoterThatReturnsBesideADiskThatBlocksDuringItsDemotion() {
+    Membership membership = nodeA.replica.getMembership();
+    cluster.blockedMessages =
+        message -> involvesNode(message, nodeC.id) || carriesMembership(message, _ -> true);
+    cluster.runTicks(DEMOTION_TICKS - 100);
+    cluster.runUntil(() -> !nodeA.replica.getMembership().equals(membership));
+    nodeB.diskStalled = true;
+    nodeA.replica.reportDiskBlocked(nodeB.id, /* isBlocked= */ true);
+
+    cluster.healNetwork();
+    long index = nodeA.propose();
+    cluster.runTicks(DEMOTION_TICKS);
+
+    KnownBug.expectFailure(
+        "H79",
+        "commitIndex",
+        () ->
+            assertThat(nodeA.replica.getCommitIndex())
+                .as("commitIndex")
+                .isGreaterThanOrEqualTo(index));
   }
 
   @Test

@@ -8,12 +8,15 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
+import io.cedarleaf.tx.server.loop.disk.ReplicaMarks;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.storage.fake.MemoryDirectory;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,6 +46,26 @@ class KnownOutagesTest extends ScriptedTest {
     disk.setForeignBytes(0);
     cluster.waitUntilReady();
     assertThat(response.hasReadResult()).as("%s", response).isTrue();
+  }
+
+  @Test
+  void servesReadsAfterRestartBeforeTheDemotionOfAFollowerThatDropsEntries() {
+    startCluster(3, 1);
+    MemoryDirectory disk = cluster.getNode(2).getDisk().logs().getFirst();
+    int valueBytes = 512 << 10;
+    disk.setCapacityBytes(CAPACITY_BYTES);
+    disk.setForeignBytes(disk.getAvailableBytes() - 2 * valueBytes);
+    cluster.runFor(SECOND.multipliedBy(2));
+    putValue("large", valueBytes);
+
+    cluster.getNode(0).kill();
+    cluster.getNode(0).start();
+    cluster.runFor(MINUTE);
+    Response response = execute(createRead(0));
+
+    disk.setForeignBytes(0);
+    cluster.waitUntilReady();
+    expectRefusedRead("H1", response);
   }
 
   @Test
@@ -113,6 +136,22 @@ class KnownOutagesTest extends ScriptedTest {
     expectRefusedReadUntilStart("H851", cluster.getNode(1));
   }
 
+  @Test
+  void servesReadsIfVoterLosesItsOutsideCounterAfterTheDemotionOfADeadNode() throws IOException {
+    startCluster(3, 1);
+    commitAdd(0);
+
+    cluster.getNode(2).kill();
+    cluster.runFor(MINUTE);
+    SimulatedNode voter = cluster.getNode(1);
+    voter.kill();
+    ReplicaMarks.markUnverifiedReplicas(
+        voter.getDisk().marks(), voter.getStoredMap(), voter.getId());
+    voter.start();
+
+    expectRefusedReadUntilStart("H853", cluster.getNode(2));
+  }
+
   private void expectRefusedReadUntilStart(String bugId, SimulatedNode missingNode) {
     cluster.runFor(MINUTE);
     Response response = execute(createRead(0));
@@ -170,8 +209,39 @@ class KnownOutagesTest extends ScriptedTest {
   void keepsOneOfTwoProcessesWithTheSameNodeId() {
     startCluster(3, 2);
     SimulatedNode original = cluster.getNode(2);
+    SimulatedNode twin = supersedeBothProcesses(original);
+    long readyCount = Stream.of(original, twin).filter(SimulatedNode::isReady).count();
+    assertThat(original.isRunning()).isNotEqualTo(twin.isRunning());
+
+    cluster.removeTwin(2, /* replacesOriginal= */ twin.isRunning());
+    cluster.waitUntilReady();
+    assertThat(readyCount).isEqualTo(1);
+  }
+
+  @Test
+  void keepsOneOfTwoProcessesWithTheSameNodeIdWhileItsLowestGroupHasNoLeader() {
+    // Node 0 also leads the metadata group.
+    startCluster(3, 3);
+    MessageRule lowestGroupMessages =
+        cluster
+            .getNetwork()
+            .dropMessages(Envelope.matching(RaftMessage.class, message -> message.getGroup() == 0));
+    SimulatedNode original = cluster.getNode(2);
+    SimulatedNode twin = supersedeBothProcesses(original);
+    long runningCount = Stream.of(original, twin).filter(SimulatedNode::isRunning).count();
+
+    lowestGroupMessages.stop();
+    cluster.removeTwin(2, /* replacesOriginal= */ twin.isRunning());
+    cluster.getNode(2).start();
+    cluster.waitUntilReady();
+    KnownBug.expectFailure(
+        "H855", "runningCount", () -> assertThat(runningCount).as("runningCount").isPositive());
+  }
+
+  /** Restarts original beside a twin with a copy of its disk, and returns that a minute later. */
+  private SimulatedNode supersedeBothProcesses(SimulatedNode original) {
     original.kill();
-    SimulatedNode twin = cluster.addTwin(2);
+    SimulatedNode twin = cluster.addTwin(original.getId());
     twin.replaceDisk(original.copyDisk());
     cluster.runFor(SECOND.multipliedBy(3));
 
@@ -185,12 +255,7 @@ class KnownOutagesTest extends ScriptedTest {
       cluster.runFor(Duration.ofMillis(300));
     }
     cluster.runFor(MINUTE);
-    long readyCount = Stream.of(original, twin).filter(SimulatedNode::isReady).count();
-    assertThat(original.isRunning()).isNotEqualTo(twin.isRunning());
-
-    cluster.removeTwin(2, /* replacesOriginal= */ twin.isRunning());
-    cluster.waitUntilReady();
-    assertThat(readyCount).isEqualTo(1);
+    return twin;
   }
 
   @Test

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StandbyStart;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.time.Duration;
@@ -129,6 +130,26 @@ class LateAdministrationTest extends AdministrationTest {
         });
 
     assertThat(readFeed().getTransactionsList()).hasSize(1);
+  }
+
+  /** Clients of 0.8.0 send no observed_timestamp. */
+  @Test
+  void keepsTheNextFeedAfterALateDeletionWithoutATimestamp() {
+    executeAccepted(createFeedCreation(FEED_NAME));
+    SimulatedNode node = cluster.getNode(0);
+    node.setPaused(true);
+    var deletion = createFeedDeletion(FEED_NAME);
+    node.submitRequest(deletion.build(), _ -> {});
+    executeAccepted(createFeedDeletion(FEED_NAME));
+    executeAccepted(createFeedCreation(FEED_NAME));
+    List<Object> expectedState = describeState();
+
+    node.setPaused(false);
+    cluster.runFor(LATENESS);
+
+    List<Object> state = describeState();
+    KnownBug.expectFailure(
+        "W300", FEED_NAME, () -> assertThat(state).containsExactlyElementsOf(expectedState));
   }
 
   @Test

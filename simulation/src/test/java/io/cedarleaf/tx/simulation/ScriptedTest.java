@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.loop.context.Release;
 import io.cedarleaf.tx.workload.history.FinalPhase;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +45,17 @@ abstract class ScriptedTest {
   }
 
   void startCluster(ClusterConfig config) {
-    cluster = new SimulatedCluster(config, 1);
+    startCluster(config, UpgradePath.TO_TEST_RELEASE);
+  }
+
+  /** Runs this release at the previous cluster version, as before an upgrade is finalized. */
+  void startUnfinalizedCluster(ClusterConfig config) {
+    int targetVersion = UpgradePath.TO_CURRENT_RELEASE.targetVersion();
+    startCluster(config, new UpgradePath(Release::new, Release::new, targetVersion));
+  }
+
+  private void startCluster(ClusterConfig config, UpgradePath upgradePath) {
+    cluster = new SimulatedCluster(config, config.createMap(), upgradePath, 1);
     client = cluster.createClient();
     cluster.waitUntilReady();
     IntStream.rangeClosed(0, config.shardCount())

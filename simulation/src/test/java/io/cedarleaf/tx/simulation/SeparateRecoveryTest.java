@@ -3,17 +3,23 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.GroupRecovery;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.RecoveryRequest;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.raft.Generations;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,17 +88,7 @@ class SeparateRecoveryTest extends ScriptedTest {
             base.diskLatency(),
             0,
             base.moveSettings()));
-    cluster.getNode(2).kill();
-    cluster.getNetwork().partition(List.of(0), List.of(1));
-    cluster.getNode(0).shiftClock(Duration.ofHours(clockErrorHours));
-    cluster.runFor(SECOND.multipliedBy(2));
-    for (int nodeId : List.of(0, 1)) {
-      recoverOn(List.of(nodeId), List.of(1 - nodeId, 2));
-      addOn(nodeId, 10 + nodeId);
-    }
-
-    cluster.getNetwork().unblockAllLinks();
-    cluster.runFor(SECOND.multipliedBy(30));
+    recoverSeparatelyAndReconnect(Duration.ofHours(clockErrorHours));
     for (int nodeId : List.of(0, 1)) {
       assertThat(submit(nodeId, createRead(0)).toString()).contains("each accepted a data loss");
     }
@@ -106,6 +102,65 @@ class SeparateRecoveryTest extends ScriptedTest {
     cluster.getNode(2).start();
     cluster.waitUntilReady();
     assertCounters(other.getId(), 10 + keptId);
+  }
+
+  @Test
+  void conflictingRecoveriesKeepTheirCommitsBeforeTheUpgradeIsFinalized() {
+    startUnfinalizedCluster(ClusterConfig.create(3, SHARD_COUNT));
+    recoverSeparatelyAndReconnect(/* clockError= */ Duration.ofHours(1));
+
+    Response response = submit(1, createRead(0));
+
+    cluster.getNode(1).kill();
+    cluster.getNode(1).wipeDisk();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntilReady();
+    // Node 1 may refuse service, but must not replace its total of 11 by that of node 0.
+    KnownBug.expectFailure(
+        "L856",
+        "[10L]",
+        () ->
+            assertThat(response.getReadResult().getRecordsList())
+                .extracting(KeyRecord::getCounter)
+                .isSubsetOf(11L));
+  }
+
+  @Test
+  void keepsTheCommitsOfListedNodesAfterARecoveryWithUnknownOutcome() {
+    startCluster(3, SHARD_COUNT);
+    SimulatedNode survivor = cluster.getNode(0);
+    List<SimulatedNode> listedNodes = cluster.getNodes().subList(1, 3);
+    listedNodes.forEach(SimulatedNode::kill);
+    cluster.runFor(SECOND.multipliedBy(3));
+    Map<Integer, GroupRecovery> results = survivor.acceptDataLoss(1, 2);
+    BooleanSupplier hasWonElections =
+        () ->
+            survivor.getReplicaStatuses().stream()
+                .allMatch(
+                    status ->
+                        Generations.getLossOrdinal(status.getTerm()) > 0
+                            && status.getLeaderId() == 0);
+    assertThat(cluster.runUntil(hasWonElections, SECOND.multipliedBy(5))).isTrue();
+    survivor.setPaused(true);
+    cluster.runFor(SECOND.multipliedBy(15));
+    assertThat(results).as("the answer to the command").isEmpty();
+    listedNodes.forEach(SimulatedNode::start);
+    cluster.runFor(SECOND.multipliedBy(3));
+    listedNodes.forEach(SimulatedNode::trustDisk);
+    cluster.runFor(SECOND.multipliedBy(5));
+    addOn(1, 5);
+
+    survivor.setPaused(false);
+    cluster.runFor(SECOND.multipliedBy(30));
+
+    Response response = submit(1, createRead(0));
+    KnownBug.expectFailure(
+        "L307",
+        "[0L]",
+        () ->
+            assertThat(response.getReadResult().getRecordsList())
+                .extracting(KeyRecord::getCounter)
+                .containsExactly(5L));
   }
 
   @Test
@@ -127,6 +182,21 @@ class SeparateRecoveryTest extends ScriptedTest {
 
     assertCounters(0, 5);
     assertThat(cluster.getEventCounts().getOrDefault("loss_conflict_found", 0L)).isZero();
+  }
+
+  /** Node 0, whose clock is clockError ahead, recovers and adds 10. Then node 1 does, with 11. */
+  private void recoverSeparatelyAndReconnect(Duration clockError) {
+    cluster.getNode(2).kill();
+    cluster.getNetwork().partition(List.of(0), List.of(1));
+    cluster.getNode(0).shiftClock(clockError);
+    cluster.runFor(SECOND.multipliedBy(2));
+    for (int nodeId : List.of(0, 1)) {
+      recoverOn(List.of(nodeId), List.of(1 - nodeId, 2));
+      addOn(nodeId, 10 + nodeId);
+    }
+
+    cluster.getNetwork().unblockAllLinks();
+    cluster.runFor(SECOND.multipliedBy(30));
   }
 
   private void recoverOn(List<Integer> nodeIds, List<Integer> lostIds) {

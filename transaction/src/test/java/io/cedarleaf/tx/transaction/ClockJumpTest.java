@@ -24,11 +24,13 @@ import io.cedarleaf.tx.api.proto.PinRequest;
 import io.cedarleaf.tx.api.proto.ReadFeedRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -287,6 +289,30 @@ class ClockJumpTest extends Scenario {
 
     assertThat(startCommit(oldId, add(KEY, 1)).awaitCommit()).isEqualTo(timestamp);
     startCommit(createCurrentId(HOME_KEY), add(KEY, 1)).awaitCommit();
+  }
+
+  @Test
+  void valueOutlivesFutureClocksThatLastOverAnHour() {
+    commit(HOME, put(KEY, OLD, ANY, TTL));
+    runWithFutureClocksForOverAnHour();
+
+    RecordKind kind = read(KEY).getKind();
+    KnownBug.expectFailure("L303", "ABSENT", () -> assertThat(kind).isEqualTo(RecordKind.VALUE));
+  }
+
+  @Test
+  void newIdCommitsAfterFutureClocksThatLastOverAnHour() {
+    setRetention(3_600);
+    runWithFutureClocksForOverAnHour();
+
+    Response response = startCommit(createCurrentId(HOME_KEY), add(KEY, 1)).awaitResponse();
+    KnownBug.expectFailure(
+        "L303",
+        "code: EXPIRED",
+        () ->
+            assertThat(response.getOutcome().getStatus())
+                .as("%s", response)
+                .isEqualTo(TransactionStatus.COMMITTED));
   }
 
   @Test
@@ -651,6 +677,12 @@ class ClockJumpTest extends Scenario {
     oracle.replicas.forEach(TestReplica::restartStateMachine);
     oracle.replaceLeader();
     cluster.advanceMillis(3_000);
+  }
+
+  private void runWithFutureClocksForOverAnHour() {
+    restartOracle(JUMP);
+    cluster.advanceMillis(CONFIRMATION_MILLIS, LONG_TICK_NANOS);
+    restartOracle(JUMP.negated());
   }
 
   private void runFault(ClockFault fault) {

@@ -19,6 +19,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
@@ -130,12 +131,23 @@ class DeadShardIsolationTest extends Scenario {
   @Test
   @DetectsMutation(name = "stall-returns-credits", rule = "A stalled request returns its credits.")
   void blockedScansDelayNoOtherScan() {
+    assertThat(startScanAfterBlockedScans(200).isDone()).isTrue();
+  }
+
+  /** That limit is a quarter of maxRequestCount. */
+  @Test
+  void blockedScansBeyondTheLimitOfStalledRequestsDelayNoOtherScan() {
+    PendingResponse scan = startScanAfterBlockedScans(400);
+
+    KnownBug.expectFailure("H318", "isDone", () -> assertThat(scan.isDone()).as("isDone").isTrue());
+  }
+
+  private PendingResponse startScanAfterBlockedScans(int blockedCount) {
     strandIntents(add(KEY, 1));
-    for (int count = 0; count < 200; count++) {
+    for (int count = 0; count < blockedCount; count++) {
       startScan(createScan(KEY));
     }
-
-    assertThat(startScan(createScan(OTHER_KEY)).isDone()).isTrue();
+    return startScan(createScan(OTHER_KEY));
   }
 
   @Test

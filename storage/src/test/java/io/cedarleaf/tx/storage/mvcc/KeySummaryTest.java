@@ -18,6 +18,7 @@ import io.cedarleaf.tx.storage.shard.PendingRanges;
 import io.cedarleaf.tx.storage.shard.PendingRanges.DeletedRange;
 import io.cedarleaf.tx.storage.shard.ValueSlice;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ class KeySummaryTest {
   private final TestEnvironment environment = new TestEnvironment(random);
   private final MemoryStore rows = new MemoryStore();
   private final LoopStore loopStore = new LoopStore(rows, environment);
-  private final ReplicaStore store = loopStore.openReplica(1);
+  private ReplicaStore store = loopStore.openReplica(1);
 
   /** For each item, whether it exists after the write at each timestamp. */
   private final NavigableMap<String, NavigableMap<Long, Boolean>> history = new TreeMap<>();
@@ -62,6 +63,26 @@ class KeySummaryTest {
     assertThat(scanItems(scan)).containsExactly(formatItem(changedIndex));
 
     assertThat(rows.getCursorMoveCount() - initialMoveCount).isLessThan(20);
+  }
+
+  @Test
+  void firstScanAfterRestartPassesFewDeletedKeys() {
+    int keyCount = 5_000;
+    writeRun(0, keyCount, /* exists= */ false);
+    writeRun(keyCount, keyCount + 1, /* exists= */ true);
+    scanItems(createScan("", "", timestamp));
+    drainWrites();
+    store = new LoopStore(rows, environment).openReplica(1);
+    environment.runUntilIdle();
+    long initialMoveCount = rows.getCursorMoveCount();
+
+    assertThat(scanItems(createScan("", "", timestamp))).containsExactly(formatItem(keyCount));
+
+    long moveCount = rows.getCursorMoveCount() - initialMoveCount;
+    KnownBug.expectFailure(
+        "H319",
+        "cursor moves",
+        () -> assertThat(moveCount).as("cursor moves").isLessThan(keyCount / 2));
   }
 
   @Test

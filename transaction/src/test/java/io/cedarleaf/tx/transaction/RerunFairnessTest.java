@@ -18,6 +18,7 @@ import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +82,31 @@ class RerunFairnessTest extends Scenario {
 
     assertThat(younger.isDone()).isFalse();
     younger.awaitCommit();
+  }
+
+  @Test
+  void commitsBehindReservationMakeNoOtherKeyRefuseItsWriters() {
+    Version missedVersion = ofTimestamp(commit(HOME, put(KEY, OLD, ABSENT)));
+    startRerun(1, put(KEY, NEW, STALE)).awaitConflict();
+    cluster.advanceMillis(1_900);
+    Version version = ofTimestamp(commit(HOME, put(KEY, OLD, ANY)));
+    startRerun(1, put(KEY, NEW, missedVersion)).awaitConflict();
+    Key title = createKey(PARTICIPANT, "title");
+    for (int round = 0; round < 4; round++) {
+      for (int count = 0; count < 10; count++) {
+        startCommit(PARTICIPANT, check(KEY, version), put(title, NEW, ANY));
+      }
+      participant.holdCommits();
+      List<PendingResponse> writes =
+          List.of(
+              startCommit(PARTICIPANT, put(title, OLD, ANY)),
+              startCommit(PARTICIPANT, put(title, OLD, ANY)));
+      cluster.advanceMillis(20);
+      participant.releaseCommits();
+      cluster.advanceMillis(400);
+
+      writes.forEach(PendingResponse::awaitCommit);
+    }
   }
 
   @Test

@@ -623,16 +623,14 @@ public final class Validation implements Waiter {
     lastReservationNumber = Math.min(lastReservationNumber, validator.reruns.getReservationCount());
     if (blockingReservation != null) {
       // Any number of turns may follow, so no other writer may wait for this validation meanwhile.
-      releaseClaim();
+      releaseKeys(blockingReservation);
       blockingReservation.addWaiter(this);
       return;
     }
     for (Claim blocker : blockers) {
       if (blocker instanceof Intent intent && intent.hasExceededMaxAge(leadership.context)) {
         // Its home may be down for long, and adds to the key must continue meanwhile.
-        releaseClaim();
-        // mutation queue-parked-writer: delete statement
-        validator.writers.removeFromOtherKeys(keys.subList(0, keyCount), intent);
+        releaseKeys(intent);
         validator.settler.settleForWriter(intent, isOlderThan(intent));
         waitForHome(intent, /* isForConflict= */ false);
         return;
@@ -767,7 +765,7 @@ public final class Validation implements Waiter {
     }
     if (waits) {
       conflicts.clear();
-      releaseClaim();
+      releaseKeys(/* awaitedClaim= */ null);
       return true;
     }
     // mutation transaction-check-after-wait: replace condition with `conflicts.isEmpty() || claim
@@ -862,7 +860,12 @@ public final class Validation implements Waiter {
     return true;
   }
 
-  private void releaseClaim() {
+  /** Lets others write the keys, and counts as a queued writer only of those of awaitedClaim. */
+  private void releaseKeys(@Nullable Claim awaitedClaim) {
+    // mutation queue-parked-writer: replace condition with `isQueued && awaitedClaim == null`
+    if (isQueued) {
+      validator.writers.removeWriter(keys.subList(0, keyCount), awaitedClaim);
+    }
     if (claim != null) {
       validator.claims.releaseClaim(claim);
       claim = null;
@@ -875,16 +878,15 @@ public final class Validation implements Waiter {
       return;
     }
     finished = true;
-    if (isQueued) {
-      isQueued = false;
-      validator.queuedValidations.remove(this);
-      validator.writers.removeWriter(keys.subList(0, keyCount));
-    }
     if (stagedReservation != null) {
       stagedReservation.release();
       stagedReservation = null;
     }
-    releaseClaim();
+    releaseKeys(/* awaitedClaim= */ null);
+    if (isQueued) {
+      isQueued = false;
+      validator.queuedValidations.remove(this);
+    }
     if (rangeIndex != null) {
       validator.claims.getRangeChecks().remove(rangeIndex);
     }

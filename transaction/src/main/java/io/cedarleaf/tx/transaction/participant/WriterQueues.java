@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.Access;
-import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -90,9 +90,10 @@ final class WriterQueues {
     }
   }
 
-  void removeWriter(List<KeySteps> keys) {
+  /** Stops counting a writer on its keys, except those of the awaitedClaim that it waits for. */
+  void removeWriter(List<KeySteps> keys, @Nullable Claim awaitedClaim) {
     for (KeySteps steps : keys) {
-      if (steps.isQueued) {
+      if (steps.isQueued && (awaitedClaim == null || !isClaimedBy(steps.key, awaitedClaim))) {
         steps.isQueued = false;
         Queue queue = requireNonNull(queues.get(steps.key));
         if (--queue.writerCount == 0) {
@@ -104,13 +105,8 @@ final class WriterQueues {
     }
   }
 
-  /** Stops counting a writer that waits for intent, on the keys that others can write meanwhile. */
-  void removeFromOtherKeys(List<KeySteps> keys, Intent intent) {
-    removeWriter(
-        keys.stream()
-            .filter(steps -> steps.isQueued)
-            .filter(steps -> steps.key.getUses().stream().noneMatch(use -> use.claim == intent))
-            .toList());
+  private static boolean isClaimedBy(KeyState key, Claim claim) {
+    return key.getUses().stream().anyMatch(use -> use.claim == claim);
   }
 
   private static boolean isBlindWrite(KeySteps steps) {

@@ -96,6 +96,7 @@ final class AsyncStore {
   private final CollectionScheduler collection;
   private final GarbageLocations garbageLocations;
   private final DeletionSchedule deletionSchedule;
+  private final RowSums rowSums;
   private final AtomicLong submittedBytes = new AtomicLong();
   private final WriteBatchPool writeBatches = new WriteBatchPool();
   private final SerialLoadQueue serialLoads;
@@ -118,6 +119,7 @@ final class AsyncStore {
     this.base = base;
     backgroundTasks = new BackgroundTasks(environment);
     store = new BlobStore(base, backgroundTasks);
+    rowSums = new RowSums(store);
     garbageLocations = new GarbageLocations(base::getCollectorMemoryBytes);
     deletionSchedule = new DeletionSchedule(environment);
     pointWorkers = WorkerGroup.createWithPriority(backgroundTasks, POINT_WORKER_COUNT);
@@ -147,6 +149,10 @@ final class AsyncStore {
 
   BlobStore getBlobs() {
     return store;
+  }
+
+  RowSums getRowSums() {
+    return rowSums;
   }
 
   GarbageLocations getGarbageLocations() {
@@ -371,8 +377,10 @@ final class AsyncStore {
     while (batch != null) {
       if (!batch.writes.isEmpty()) {
         deletionSchedule.recordWrites(batch.writes);
+        int sizeBytes = batch.writes.getSizeBytes();
+        rowSums.addSumRows(batch.writes);
         store.write(batch.writes);
-        submittedBytes.addAndGet(-batch.writes.getSizeBytes());
+        submittedBytes.addAndGet(-sizeBytes);
       }
       writeBatches.releaseBatch(batch.writes);
       batch.barriers.forEach(barrier -> barrier.accept(store));

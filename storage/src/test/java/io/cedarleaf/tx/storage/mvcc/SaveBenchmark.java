@@ -153,6 +153,7 @@ public final class SaveBenchmark {
             WriteAheadLog.Options.DEFAULT,
             new Environment(loop, createPool("log")));
     loopStore.attachLog(log);
+    loopStore.setFileVersion(Integer.getInteger("fileVersion", 2));
     Arrays.setAll(stores, loopStore::openReplica);
   }
 

@@ -374,6 +374,9 @@ public final class SnapshotSender implements LoopComponent {
 
     void close() {
       export.close();
+      if (verification != null) {
+        verification.close();
+      }
       setPaced(false);
     }
 

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,11 +209,12 @@ class MoveHealthTest extends ScriptedTest {
     assertCorrectRows();
   }
 
+  /** A limit of the fault model: only a comparison finds a removed row. */
   @Test
-  void spreadsNoRemovedRowIfTheSurplusVotersAreKilledBeforeAComparison() {
+  void spreadsRemovedRowIfTheSurplusVotersAreKilledBeforeAComparison() {
     rowFault = MoveHealthTest::removeNote;
     finishMoveWithoutComparison();
-    assertCorrectRows();
+    assertNoteIsAbsent(/* nodeId= */ 0);
   }
 
   private void finishMoveWithoutComparison() {
@@ -429,11 +431,12 @@ class MoveHealthTest extends ScriptedTest {
     assertCorrectRows();
   }
 
+  /** A limit of the fault model: digests at different log indexes cannot be compared. */
   @Test
-  void spreadsNoRemovedRowToLastCorrectReplicaOnceThatNeedsSnapshot() {
+  void spreadsRemovedRowToLastCorrectReplicaOnceThatNeedsSnapshot() {
     rowFault = MoveHealthTest::removeNote;
     replaceLastCorrectReplicaBySnapshot();
-    assertCorrectRows();
+    assertNoteIsAbsent(/* nodeId= */ 1);
   }
 
   private void replaceLastCorrectReplicaBySnapshot() {
@@ -462,6 +465,22 @@ class MoveHealthTest extends ScriptedTest {
     cluster.runFor(Duration.ofSeconds(40));
     cluster.getNode(1).start();
     cluster.runFor(Duration.ofSeconds(90));
+  }
+
+  private void assertNoteIsAbsent(int nodeId) {
+    // This read stays out of the history, whose check would fail on it.
+    var read = ReadRequest.newBuilder().addKeys(getKey(0, "note"));
+    var response = new CompletableFuture<Response>();
+    cluster
+        .getNode(nodeId)
+        .submitRequest(Request.newBuilder().setRead(read).build(), response::complete);
+    List<String> values =
+        cluster.waitFor(response).getReadResult().getRecordsList().stream()
+            .map(keyRecord -> keyRecord.getValue().toStringUtf8())
+            .toList();
+
+    assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY))));
+    assertThat(values).containsExactly("");
   }
 
   private void rebuildLastNodeFromWrongLeader() {

@@ -473,7 +473,6 @@ public final class NodeLoop implements AutoCloseable {
   private void tick() {
     TickTimer timer = context.getTimer();
     context.schedule(timer.beginTick(context.getNowNanos()), this::tick);
-    disk.getStore().setFileVersion(context.getFileVersion());
     disk.publishWriteRate();
     context.getEntryMemory().updateReservation(disk.getLog().getBacklogBytes(), getIntentBytes());
     for (LoopComponent component : components) {

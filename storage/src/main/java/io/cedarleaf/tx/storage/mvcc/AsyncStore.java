@@ -96,7 +96,6 @@ final class AsyncStore {
   private final CollectionScheduler collection;
   private final GarbageLocations garbageLocations;
   private final DeletionSchedule deletionSchedule;
-  private final RowSums rowSums;
   private final AtomicLong submittedBytes = new AtomicLong();
   private final WriteBatchPool writeBatches = new WriteBatchPool();
   private final SerialLoadQueue serialLoads;
@@ -119,7 +118,6 @@ final class AsyncStore {
     this.base = base;
     backgroundTasks = new BackgroundTasks(environment);
     store = new BlobStore(base, backgroundTasks);
-    rowSums = new RowSums(store);
     garbageLocations = new GarbageLocations(base::getCollectorMemoryBytes);
     deletionSchedule = new DeletionSchedule(environment);
     pointWorkers = WorkerGroup.createWithPriority(backgroundTasks, POINT_WORKER_COUNT);
@@ -149,10 +147,6 @@ final class AsyncStore {
 
   BlobStore getBlobs() {
     return store;
-  }
-
-  RowSums getRowSums() {
-    return rowSums;
   }
 
   GarbageLocations getGarbageLocations() {
@@ -377,10 +371,8 @@ final class AsyncStore {
     while (batch != null) {
       if (!batch.writes.isEmpty()) {
         deletionSchedule.recordWrites(batch.writes);
-        int sizeBytes = batch.writes.getSizeBytes();
-        rowSums.addSumRows(batch.writes);
         store.write(batch.writes);
-        submittedBytes.addAndGet(-sizeBytes);
+        submittedBytes.addAndGet(-batch.writes.getSizeBytes());
       }
       writeBatches.releaseBatch(batch.writes);
       batch.barriers.forEach(barrier -> barrier.accept(store));

@@ -39,7 +39,6 @@ final class GroupExport implements ReplicaStore.Export {
   private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
   private @Nullable View snapshot;
   private boolean tableStarted;
-  private final RowSumPass sumPass = new RowSumPass();
 
   GroupExport(GroupKeys keys, AsyncStore store) {
     this.keys = keys;
@@ -151,7 +150,6 @@ final class GroupExport implements ReplicaStore.Export {
   private ByteString readRows(View view, int maxBytes) {
     var chunk = createChunk();
     byte[] checkpointKey = keys.createCheckpointKey();
-    byte[] sumKey = keys.createSumKey();
     long sizeBytes = 0;
     while (sizeBytes <= maxBytes && !remainingTables.isEmpty()) {
       Table table = remainingTables.element();
@@ -160,12 +158,7 @@ final class GroupExport implements ReplicaStore.Export {
       tableStarted = key != null;
       if (key == null) {
         remainingTables.remove();
-        if (remainingTables.isEmpty()) {
-          store.getRowSums().verifySum(keys, view, sumPass.getSum());
-        }
-      } else if (table != Table.METADATA
-          || !(Arrays.equals(key, checkpointKey) || Arrays.equals(key, sumKey))) {
-        sumPass.addRow(table, key);
+      } else if (table != Table.METADATA || !Arrays.equals(key, checkpointKey)) {
         RowChunk.Row.Builder row = readValue(cursor);
         chunk.addRows(row.setTable(table.getId()).setKey(unsafeWrap(key)));
         sizeBytes += key.length + row.getValue().size() + ROW_OVERHEAD_BYTES;

@@ -8,7 +8,6 @@ import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.key.EncodedKey;
-import io.cedarleaf.tx.storage.key.RecordKey;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.storage.shard.ShardStore;
@@ -29,7 +28,6 @@ record GroupKeys(int group) {
   private static final int EXPIRY = 20 << 24;
   static final int CHANGE_ROW = 21 << 24;
   private static final int CLEANED_MODULUS = 40 << 24;
-  private static final int ROW_SUM = 55 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
   /** Returns the lower bound of the group's rows in every table. */
@@ -48,32 +46,6 @@ record GroupKeys(int group) {
   /** Its value is the modulus of the slots outside which this replica has deleted all rows. */
   byte[] createCleanedModulusKey() {
     return allocateKey(CLEANED_MODULUS, 0).array();
-  }
-
-  byte[] createSumKey() {
-    return allocateKey(ROW_SUM, 0).array();
-  }
-
-  /** Returns whether a {@link RowSum} covers the row. The keys of a no-op batch name no row. */
-  static boolean isSummed(Table table, byte[] key) {
-    return key.length > Table.PREFIX_BYTES
-        && (table != Table.METADATA || getType(key) != LOST_VALUE);
-  }
-
-  /** Returns a number that is usually higher for rows that are written later, or 0. */
-  static long getWriteOrder(Table table, byte[] key) {
-    return switch (table) {
-      case DATA -> {
-        var recordKey = RecordKey.extractFromRow(key);
-        yield recordKey.isStartRow(key) ? 0 : recordKey.getTimestamp(key);
-      }
-      case FINAL_RECORDS -> {
-        long idHigh = ByteBuffer.wrap(key).getLong(Integer.BYTES);
-        long idLow = ByteBuffer.wrap(key).getLong(Integer.BYTES + Long.BYTES);
-        yield TransactionIds.isCreatedBefore(idHigh, idLow, Long.MAX_VALUE) ? idHigh >>> 16 : 0;
-      }
-      case METADATA -> getType(key) == CHANGE_ROW ? getGarbageTimestamp(key) : 0;
-    };
   }
 
   /** Returns the slot to which a row belongs, or NO_SLOT if both halves of a split need it. */
@@ -104,8 +76,7 @@ record GroupKeys(int group) {
   static boolean isCopied(Table table, byte[] key) {
     return table != Table.METADATA
         || switch (getType(key)) {
-          case CHECKPOINT, STATE_ROW, FINAL_RECORD_FILTER, LOST_VALUE, CLEANED_MODULUS, ROW_SUM ->
-              false;
+          case CHECKPOINT, STATE_ROW, FINAL_RECORD_FILTER, LOST_VALUE, CLEANED_MODULUS -> false;
           default -> true;
         };
   }

@@ -30,7 +30,6 @@ public final class LoopStore implements AutoCloseable {
   private final ValueCache valueCache;
   private final ChangeRing changeRing;
   private final Map<Integer, VersionedStore> replicasByGroup = new HashMap<>();
-  private boolean hasRowSums;
 
   /** Takes ownership of store: a RocksStore, or a MemoryStore in a simulation. */
   public LoopStore(KeyValueStore store, StorageEnvironment environment) {
@@ -68,22 +67,12 @@ public final class LoopStore implements AutoCloseable {
     store.getBlobs().getCollector().setStoreCount(storeCount);
   }
 
-  /** Row sums start at version 2, since no release without them can open the store afterward. */
-  public void setFileVersion(int version) {
-    if (version >= 2 && !hasRowSums) {
-      hasRowSums = true;
-      store.submitBarrier(_ -> store.getRowSums().enableSums());
-      replicasByGroup.values().forEach(VersionedStore::enableRowSum);
-    }
-  }
-
   public IoBudget getIoBudget() {
     return store.getBlobs().getIoBudget();
   }
 
   public void addEventCounts(Map<String, Long> counts) {
     store.getBlobs().getCollector().addEventCounts(counts);
-    store.getRowSums().addEventCounts(counts);
     counts.merge("altered_index_cleared", indexBudget.getAlteredIndexCount(), Long::sum);
   }
 
@@ -95,9 +84,6 @@ public final class LoopStore implements AutoCloseable {
     if (previous != null) {
       previous.invalidateHeads();
       previous.stopMovedRowDeleter();
-    }
-    if (hasRowSums) {
-      replica.enableRowSum();
     }
     return replica;
   }

@@ -26,9 +26,6 @@ public interface ReplicaStore extends ShardStore {
      * end. One call at a time. If a row is damaged, callback never runs.
      */
     void verifyRows(int maxBytes, Consumer<Long> callback);
-
-    /** Must end a pass that is abandoned. */
-    void close();
   }
 
   /**

@@ -81,9 +81,6 @@ import org.jspecify.annotations.Nullable;
 final class VersionedStore implements ReplicaStore {
   private static final int MAX_POINT_READ_KEY_COUNT = 8;
 
-  private static final int SUM_STEP_BYTES = 128 << 10;
-  private static final long SUM_STEP_DELAY_NANOS = 100_000_000;
-
   private static final int FIXED64_FIELD_BYTES = 1 + Long.BYTES;
 
   private final int group;
@@ -123,7 +120,6 @@ final class VersionedStore implements ReplicaStore {
   private boolean hasInstalledLostValue;
   private boolean filterLoaded;
   private boolean filterChanged;
-  private boolean needsSumPass;
 
   VersionedStore(
       int group,
@@ -604,31 +600,6 @@ final class VersionedStore implements ReplicaStore {
   public void collectGarbage(long horizon, long tombstoneHorizon) {
     collector.collectGarbage(horizon, tombstoneHorizon);
     summarizer.startPass();
-    if (needsSumPass) {
-      needsSumPass = false;
-      store.loadPoint(
-          view -> view.hasRow(Table.METADATA, keys.createSumKey()),
-          hasSum -> {
-            if (!hasSum) {
-              runSumStep(new GroupVerification(keys, store));
-            }
-          });
-    }
-  }
-
-  /** The next collection computes the first sum of rows that an earlier release has written. */
-  void enableRowSum() {
-    needsSumPass = true;
-  }
-
-  private void runSumStep(Verification pass) {
-    pass.verifyRows(
-        SUM_STEP_BYTES,
-        sizeBytes -> {
-          if (sizeBytes > 0) {
-            environment.schedule(SUM_STEP_DELAY_NANOS, () -> runSumStep(pass));
-          }
-        });
   }
 
   @Override
@@ -708,11 +679,7 @@ final class VersionedStore implements ReplicaStore {
     pendingRanges = PendingRanges.NONE;
     headLoader.cancelLoads();
     index.clear(/* storeIsEmpty= */ true);
-    store.submitBarrier(
-        rows -> {
-          rows.deleteRows(keys.createStart(), keys.createEnd());
-          store.getRowSums().resetSum(group);
-        });
+    store.submitBarrier(rows -> rows.deleteRows(keys.createStart(), keys.createEnd()));
   }
 
   @Override

@@ -153,7 +153,6 @@ public final class SaveBenchmark {
             WriteAheadLog.Options.DEFAULT,
             new Environment(loop, createPool("log")));
     loopStore.attachLog(log);
-    loopStore.setFileVersion(Integer.getInteger("fileVersion", 2));
     Arrays.setAll(stores, loopStore::openReplica);
   }
 

@@ -87,7 +87,6 @@ public final class LoopDisk implements AutoCloseable {
     log.getRecoveryProblem().ifPresent(this::reportLogDamage);
     store = new LoopStore(keyValueStore, context);
     store.attachLog(log);
-    store.setFileVersion(context.getFileVersion());
     store.setStoreCount(context.getIdentity().loopCount());
     spaceMonitor = new DiskSpaceMonitor(context, directory, log, keyValueStore, marks);
     installSpace = new InstallSpace(context, spaceMonitor, store, keyValueStore);

@@ -374,9 +374,6 @@ public final class SnapshotSender implements LoopComponent {
 
     void close() {
       export.close();
-      if (verification != null) {
-        verification.close();
-      }
       setPaced(false);
     }
 

@@ -30,6 +30,51 @@ test("a resumed transaction reads its own trims", async () => {
   ]);
 });
 
+test("put stores all bytes of a typed array", async () => {
+  const key = createKey();
+  const numbers = new Float32Array([1, 0.25, -0.5, 0.75]).subarray(1);
+  await client.run(async (transaction) => {
+    await transaction.read(key);
+    transaction.put(key, numbers as unknown as Uint8Array);
+  });
+
+  const [record] = (await client.read([key])).records;
+  assert.equal(
+    record?.kind === "value" && record.value_base64,
+    Buffer.from(numbers.slice().buffer).toString("base64"),
+  );
+});
+
+test("a timeout that is a numeric string allows reruns", async () => {
+  const key = createKey();
+  const configured = createClient({ runTimeoutMillis: "30000" as unknown as number });
+  let attemptCount = 0;
+
+  await configured.run(async (transaction) => {
+    await transaction.read(key);
+    if (++attemptCount === 1)
+      await commit({ op: "put", ...key, value: "other", expected_version: "any" });
+    transaction.put(key, "own");
+  });
+
+  assert.equal(attemptCount, 2);
+});
+
+test("the commands refuse an ID with a trailing carriage return", async () => {
+  const key = { partition: createKey().partition };
+  const id = generateId();
+  await runDataCommand("add", key.partition, "--delta=1", `--id=${id}`);
+
+  for (const commandArguments of [
+    ["add", key.partition, "--delta=1", `--id=${id}\r`],
+    ["txn", `${id}\r`, "--status"],
+  ]) {
+    await assert.rejects(runDataCommand(...commandArguments), /white space/);
+  }
+  const [counter] = (await client.read([key])).records;
+  assert.equal(counter?.kind === "counter" && counter.value, "1");
+});
+
 test("the commands read a log forward, and trim through a printed position", async () => {
   const { partition } = createKey();
   await commit(...["a", "b"].map((value) => ({ op: "append", partition, value })));

@@ -76,25 +76,15 @@ export class CedartxClient {
       "maxOutstandingRequests",
       "fetch",
     ]);
-    const {
-      endpoints,
-      clusterId,
-      timeoutMillis = 10_000,
-      runTimeoutMillis = 30_000,
-      maxOutstandingRequests = 1000,
-    } = options;
+    const { endpoints, clusterId } = options;
     const token = options.token?.trim();
-    const limits = {
-      "endpoints.length": endpoints.length,
-      timeoutMillis,
-      runTimeoutMillis,
-      maxOutstandingRequests,
-    };
-    for (const [name, value] of Object.entries(limits)) {
-      if (!(value >= 1 && value <= MAX_TIMER_MILLIS)) {
-        throw new RangeError(`${name}=${value} must be between 1 and ${MAX_TIMER_MILLIS}`);
-      }
-    }
+    parseLimit("endpoints.length", endpoints.length);
+    const timeoutMillis = parseLimit("timeoutMillis", options.timeoutMillis ?? 10_000);
+    const runTimeoutMillis = parseLimit("runTimeoutMillis", options.runTimeoutMillis ?? 30_000);
+    const maxOutstandingRequests = parseLimit(
+      "maxOutstandingRequests",
+      options.maxOutstandingRequests ?? 1000,
+    );
     // fetch would quote an invalid header value in its error.
     for (const [name, value] of Object.entries({ token, clusterId })) {
       if (value !== undefined && !/^[!-~]+$/.test(value))
@@ -382,4 +372,12 @@ function formatPath(id: string): string {
       `id=${JSON.stringify(id)} is not a valid path segment`,
     );
   return `/v1/transactions/${encodeURIComponent(id)}`;
+}
+
+/** value is a string if plain JavaScript has passed an environment variable. */
+function parseLimit(name: string, value: number | string): number {
+  const limit = Number(value);
+  if (!(limit >= 1 && limit <= MAX_TIMER_MILLIS))
+    throw new RangeError(`${name}=${value} must be between 1 and ${MAX_TIMER_MILLIS}`);
+  return limit;
 }

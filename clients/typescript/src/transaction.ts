@@ -354,7 +354,11 @@ function copyKey({ partition, item }: Key): Key {
 /** Chooses the field as a node does, so that a read of an own write has the stored form. */
 function encodeValue(value: string | Uint8Array): Value {
   if (typeof value === "string") return { value };
-  return isUtf8(value)
-    ? { value: Buffer.from(value).toString() }
-    : { value_base64: Buffer.from(value).toString("base64") };
+  // Plain JavaScript can pass any typed array, of whose elements Buffer.from keeps one byte each.
+  const bytes = ArrayBuffer.isView(value)
+    ? new Uint8Array(value.buffer, value.byteOffset, value.byteLength)
+    : value;
+  return isUtf8(bytes)
+    ? { value: Buffer.from(bytes).toString() }
+    : { value_base64: Buffer.from(bytes).toString("base64") };
 }

@@ -88,6 +88,15 @@ public abstract class DataCommand implements Callable<Integer> {
     }
   }
 
+  /** Refuses outer white space, as from a file with CRLF, since it would select another ID. */
+  static TransactionId parseIdArgument(String text) {
+    if (!text.equals(text.strip())) {
+      throw createInvalid(
+          "the transaction ID begins or ends with white space, such as a carriage return; remove it");
+    }
+    return TransactionIds.parseId(text);
+  }
+
   /** Reads a file, or standard input for "-". */
   static byte[] readInput(String optionName, Path file, int limitBytes) throws IOException {
     byte[] bytes;

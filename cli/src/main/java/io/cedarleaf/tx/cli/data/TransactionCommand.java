@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.cli.data;
 
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Request;
@@ -53,7 +52,7 @@ public final class TransactionCommand extends DataCommand {
     if (id == null) {
       throw new ParameterException(command.commandLine(), "Missing required parameter: 'ID'");
     }
-    return TransactionIds.parseId(id);
+    return parseIdArgument(id);
   }
 
   private static final class Action {

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -50,7 +49,7 @@ public abstract class WriteCommand extends DataCommand {
         .setCommit(
             CommitRequest.newBuilder()
                 .addSteps(buildPartitionStep(partition, guard))
-                .setId(id == null ? client.generateId(partition) : TransactionIds.parseId(id)));
+                .setId(id == null ? client.generateId(partition) : parseIdArgument(id)));
   }
 
   /** A command whose step names one key. */

@@ -53,3 +53,5 @@ A round of several slices can only confirm agreement. After a mismatch or a time
 
 The costs are a new field in version 6 of the protocol between nodes, and a delay of balancing by up to twice a snapshot's duration.
 With both fixes, the three seeds pass, and so do seeds 1 to 3,000.
+
+**Expected failure.** In `BlockedMoveTest#endsRebuildWhoseLearnerIsSlowerThanTheWrites`, the learner applies about 8 of 19 entries a second, although two other nodes could take the shard. The move ends if the writes stop. A move that has no other node to choose has no test, since nothing could end it.

@@ -11,3 +11,5 @@
 **Tests.** `LateAdministrationTest`, `PausedAdministrationTest`.
 
 **Left.** The restore's part needs cluster version 2.
+
+**Expected failure.** `PausedAdministrationTest#keepsARestoreCancelledBeforeTheUpgradeIsFinalized` shows that part. Its assertion holds at version 2, with timestamps. A node of 0.8.0 also obeys a late drain. That has no test, because the simulation runs only this release's code, and no change here can alter that node.

@@ -10,3 +10,5 @@
 Their backups differ only in the outcomes' hashes of the steps, which reveal no key, and their exports are equal. So no reader can detect the omission, and the total is nowhere in the files.
 
 A manifest does not name its release either: `format_version` 1 covers 0.1.0 to 0.4.0. Refusing those would lose whole backups that are right. `--verify` and `restore` print a notice for that format, which is no fix.
+
+**No expected failure.** The faulty writer is no longer in the code. A test would itself have to omit the counter from a backup and then expect it, which no reader could satisfy.

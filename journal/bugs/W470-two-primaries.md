@@ -31,3 +31,5 @@ The primary's nodes, its backup and `unfence` get the same messages in both. A p
 **Cost.** The backup makes two more requests to the target every 2 s. A script that rehearses a promotion must add `--rehearsal`. `unfence` needs the archive, or `--force`. At cluster version 1 it checks only an archive that the operator passes, and otherwise relies on the backup.
 
 **Tests.** `StandbyClusterTest#unfenceRefusesAfterAPromotion`, `#backupFencesAPrimaryThatReturnsAfterAPromotion` and `ArchiveTest#backupDoesNotFenceForADismissedTakeover`. A late copy of a failed `unfence` is [L308](L308-late-unfence.md).
+
+**No expected failure.** The mark, the archive and the backup belong to the commands, which the simulation lacks. Two simulated clusters share nothing, so both would commit whatever the commands did, and no fix could change that test. The open part needs real processes: `#backupFencesAPrimaryThatReturnsAfterAPromotion` with the backup stopped. That test has not been written.

@@ -13,3 +13,5 @@ over a second limit, any connection that grows beyond 16 KiB is closed. A closed
 are aborted at once. [Connection memory](../connection-memory.md) has the design, its cost and what failed.
 
 **Tests.** `ConnectionMemoryTest`, with the mutations `port-closed-charge`, `port-stop-decoding` and `port-abort-calls`. The tester's script passes.
+
+**What remains.** Such callers can still saturate the port's threads. That has no expected failure: it shows only as a delay in real time, and the simulation has no client port.

@@ -14,3 +14,5 @@ A file keeps its descriptor while the log shares it, and if it has lost its name
 **Cost.** A read of an older file takes three more system calls, which were not measured. Such a file is lost at once if another program deletes it. With the systemd unit and 32 cores, that concerns a loop's data beyond 512 GiB.
 
 **What remains.** RocksDB keeps one descriptor for each table file, of up to 64 MiB. With `max_open_files`, it may no longer open every file at the start, where damaged ones are found. It was not tried.
+
+**Expected failure.** `TableDescriptorTest#readsMoreTableFilesThanTheProcessMayKeepOpen` opens 128 table files in a process that may have 128 descriptors. Its assertion holds with 20 files, and also with `max_open_files=32`. The detection of damaged files was not checked with that option.

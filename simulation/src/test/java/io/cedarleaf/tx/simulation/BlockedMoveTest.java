@@ -8,11 +8,15 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Moves whose nodes all send heartbeats, but which cannot end as they were planned. */
@@ -112,6 +116,23 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   @Test
+  void endsRebuildWhoseLearnerIsSlowerThanTheWrites() {
+    startWithShortRebuildDelay(/* bytesPerSecond= */ 1 << 20, createOptionsWithSmallRaftWindow());
+    SimulatedNode target = startRebuild();
+    target.setDiskDelay(Duration.ofMillis(200));
+
+    long endNanos = getNowNanos() + MINUTE.toNanos();
+    while (cluster.getMap().getShards(0).hasMove() && getNowNanos() < endNanos) {
+      IntStream.range(0, 4).forEach(_ -> commitAdd(0));
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    boolean hasMove = cluster.getMap().getShards(0).hasMove();
+
+    target.setDiskDelay(Duration.ZERO);
+    KnownBug.expectFailure("H15", "hasMove", () -> assertThat(hasMove).as("hasMove").isFalse());
+  }
+
+  @Test
   void keepsTheTargetOfASlowSnapshot() {
     SimulatedNode target = startRebuildOfLargeShard(/* bytesPerSecond= */ 50 << 10);
 
@@ -200,18 +221,43 @@ class BlockedMoveTest extends ScriptedTest {
                 .and(envelope -> envelope.targetId() == target.getId()));
   }
 
-  private void startWithShortRebuildDelay() {
-    startWithShortRebuildDelay(/* bytesPerSecond= */ 1 << 20);
+  /** A follower gets two entries for each round trip, so a small load outruns a slow disk. */
+  private static LoopOptions createOptionsWithSmallRaftWindow() {
+    LoopOptions defaults = LoopOptions.DEFAULT;
+    RaftOptions raft = defaults.raft();
+    return new LoopOptions(
+        defaults.transactions(),
+        new RaftOptions(
+            raft.heartbeatTicks(),
+            raft.minElectionTicks(),
+            raft.maxElectionTicks(),
+            raft.diskStallTicks(),
+            raft.demotionTicks(),
+            /* maxMessageBytes= */ 1,
+            /* maxInflightMessages= */ 2,
+            raft.maxInflightBytes(),
+            raft.maxUncommittedBytes(),
+            raft.maxCachedBytes()),
+        defaults.log(),
+        defaults.retention(),
+        defaults.maxStoreBacklogBytes(),
+        defaults.snapshotChunkBytes(),
+        defaults.batching(),
+        defaults.scrub());
   }
 
-  private void startWithShortRebuildDelay(int bytesPerSecond) {
+  private void startWithShortRebuildDelay() {
+    startWithShortRebuildDelay(/* bytesPerSecond= */ 1 << 20, LoopOptions.DEFAULT);
+  }
+
+  private void startWithShortRebuildDelay(int bytesPerSecond, LoopOptions options) {
     MoveSettings settings =
         MoveSettings.newBuilder()
             .setRebuildDelayMillis(2_000)
             .setMaxMoveCount(16)
             .setBytesPerSecond(bytesPerSecond)
             .build();
-    startCluster(ClusterConfig.create(6, 1).withMoves(0, settings));
+    startCluster(ClusterConfig.create(6, 1).withMoves(0, settings).withOptions(options));
     new SimulatedOperator(cluster).waitUntilSettled();
   }
 
@@ -220,7 +266,7 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   private SimulatedNode startRebuildOfLargeShard(int bytesPerSecond) {
-    startWithShortRebuildDelay(bytesPerSecond);
+    startWithShortRebuildDelay(bytesPerSecond, LoopOptions.DEFAULT);
     ByteString value = ByteString.copyFrom(new byte[512 << 10]);
     for (int index = 0; index < 8; index++) {
       Step put = Steps.put(getKey(0, "value-" + index), value, Versions.ANY);

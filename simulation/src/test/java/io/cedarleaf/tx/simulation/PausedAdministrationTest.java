@@ -2,11 +2,17 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -60,6 +66,33 @@ class PausedAdministrationTest extends AdministrationTest {
 
       assertThat(describeState()).as("round=%d", round).isEqualTo(expectedState);
     }
+  }
+
+  /** At cluster version 1, no request may have an observed_timestamp. */
+  @Test
+  void keepsARestoreCancelledBeforeTheUpgradeIsFinalized() {
+    startUnfinalizedCluster(ClusterConfig.create(3, 1));
+    var beginning =
+        MaintenanceRequest.newBuilder()
+            .setRestore(
+                RestoreRequest.newBuilder()
+                    .setBackupId("backup")
+                    .setBeginSnapshot(fetchTimestamp()));
+    var cancellation =
+        MaintenanceRequest.newBuilder()
+            .setRestore(RestoreRequest.newBuilder().setBackupId("backup").setCancel(true));
+    SimulatedNode node = cluster.getNode(2);
+    node.setPaused(true);
+    node.submitRequest(Request.newBuilder().setMaintenance(beginning).build(), _ -> {});
+    broadcastRequest(cancellation);
+
+    node.setPaused(false);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    MaintenanceState state =
+        broadcastRequest(MaintenanceRequest.newBuilder().setDescribe(true)).getFirst();
+    KnownBug.expectFailure(
+        "H314", "restoring", () -> assertThat(state.getRestoring()).as("restoring").isFalse());
   }
 
   private long measureNanos(Runnable change) {

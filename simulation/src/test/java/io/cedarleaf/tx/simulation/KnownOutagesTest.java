@@ -54,7 +54,7 @@ class KnownOutagesTest extends ScriptedTest {
     MemoryDirectory disk = cluster.getNode(2).getDisk().logs().getFirst();
     int valueBytes = 512 << 10;
     disk.setCapacityBytes(CAPACITY_BYTES);
-    disk.setForeignBytes(disk.getAvailableBytes() - 2 * valueBytes);
+    disk.setForeignBytes(disk.getAvailableBytes() - 2L * valueBytes);
     cluster.runFor(SECOND.multipliedBy(2));
     putValue("large", valueBytes);
 

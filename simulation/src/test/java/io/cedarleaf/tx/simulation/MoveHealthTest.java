@@ -21,6 +21,7 @@ import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -209,12 +210,11 @@ class MoveHealthTest extends ScriptedTest {
     assertCorrectRows();
   }
 
-  /** A limit of the fault model: only a comparison finds a removed row. */
   @Test
-  void spreadsRemovedRowIfTheSurplusVotersAreKilledBeforeAComparison() {
+  void spreadsNoRemovedRowIfTheSurplusVotersAreKilledBeforeAComparison() {
     rowFault = MoveHealthTest::removeNote;
     finishMoveWithoutComparison();
-    assertNoteIsAbsent(/* nodeId= */ 0);
+    assertNoteIsNotLost(/* nodeId= */ 0);
   }
 
   private void finishMoveWithoutComparison() {
@@ -431,12 +431,11 @@ class MoveHealthTest extends ScriptedTest {
     assertCorrectRows();
   }
 
-  /** A limit of the fault model: digests at different log indexes cannot be compared. */
   @Test
-  void spreadsRemovedRowToLastCorrectReplicaOnceThatNeedsSnapshot() {
+  void spreadsNoRemovedRowToLastCorrectReplicaOnceThatNeedsSnapshot() {
     rowFault = MoveHealthTest::removeNote;
     replaceLastCorrectReplicaBySnapshot();
-    assertNoteIsAbsent(/* nodeId= */ 1);
+    assertNoteIsNotLost(/* nodeId= */ 1);
   }
 
   private void replaceLastCorrectReplicaBySnapshot() {
@@ -467,7 +466,8 @@ class MoveHealthTest extends ScriptedTest {
     cluster.runFor(Duration.ofSeconds(90));
   }
 
-  private void assertNoteIsAbsent(int nodeId) {
+  /** A read through nodeId must return the committed value. An expected failure of L25. */
+  private void assertNoteIsNotLost(int nodeId) {
     // This read stays out of the history, whose check would fail on it.
     var read = ReadRequest.newBuilder().addKeys(getKey(0, "note"));
     var response = new CompletableFuture<Response>();
@@ -480,7 +480,11 @@ class MoveHealthTest extends ScriptedTest {
             .toList();
 
     assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY))));
-    assertThat(values).containsExactly("");
+    assertThat(values).as("the number of records").hasSize(1);
+    KnownBug.expectFailure(
+        "L25",
+        "the committed note",
+        () -> assertThat(values).as("the committed note").containsExactly(VALUE.toStringUtf8()));
   }
 
   private void rebuildLastNodeFromWrongLeader() {

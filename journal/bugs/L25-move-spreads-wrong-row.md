@@ -79,6 +79,12 @@ on an original replica stops the shard, where it was repaired before. The messag
 
 **Closed for altered rows in 0.8.0** by [row checksums](../row-checksums.md). The export finds the row, so no copy of it exists and no comparison is needed. In `MoveHealthTest`, the ninth and tenth variants are now
 `spreadsNoAlteredRowIfTheSurplusVotersAreKilledBeforeAComparison` and `keepsLastCorrectRowOfReplicaThatNeedsSnapshot`, and pass.
-For a removed or revived row both remain, as [a stated limit](../../docs/guarantees.md#missing-and-revived-rows) with the tests `spreadsRemovedRow*`, and all rules above stay.
+For a removed or revived row both remain, as [a stated limit](../../docs/guarantees.md#missing-and-revived-rows) and all rules above stay.
 
 [The fault model's rows](../fault-model-rows.md#missing-and-revived-rows) have the two histories that defeat a comparison of the old rows with the snapshot.
+
+**Still open for missing and revived rows, after an attempt in code.** With [a running sum of row hashes](../row-sums.md) (`81b2b428`), the source of a snapshot found its own damage, and 1,000 seeds passed.
+It was reverted for its cost: 0.7 to 0.8 store reads per save and replica, and about 55 µs of CPU time per save. Without those reads, healthy replicas reported damage.
+
+The expected failures are `spreadsNoRemovedRowIfTheSurplusVotersAreKilledBeforeAComparison` and `spreadsNoRemovedRowToLastCorrectReplicaOnceThatNeedsSnapshot` in `MoveHealthTest`.
+They demand the committed value, and get it with that commit. They replace two tests of the same histories that asserted the loss.

@@ -91,6 +91,23 @@ On three real nodes, one of them lagging, restoring `log/` and `store/` on the o
 
 A deleted log that is put back after its replacement has committed is recognized by its [random ID](../log-identity.md).
 
+## A copy from just before a kill
+
+**Found by** an independent tester of the fault model, a model, by reading. **Fixed** in 0.9.0.
+
+**Symptom.** C is down. A and B are copied, confirm a write, and are killed before their next increment. On three real processes, all nodes then served the old value, without a warning.
+That happened with both copies, and with one beside an empty disk. Each ran once.
+
+**Cause.** The outside counter advances only every 250 ms, so the copies matched it.
+
+**Fix.** `LogEndWitness` writes each log's durable end to an outside file before each acknowledgment, without a sync ([design and cost](../outside-log-ends.md)). Both histories now end in a refusal, and the current directories still serve.
+
+**Tests.** `RolledBackLogTest#recognizesADirectoryFromJustBeforeAKill` and the six after it, `LogEndWitnessTest`, `RolledBackDiskTest#keepsCommitsDespiteAReportedOldCopyBesideAnEmptyDisk`,
+and on a real process `FoundingTest#logFromAfterTheLastIncrementDoesNotServe` and `#commitsWhileTheWriteOfTheLogEndStalls`.
+The tests `RolledBackDiskTest#losesCommitsTo*` stay. Their copies are unrecognized by construction, as after the rollback of a whole machine.
+
+**Left.** A copy from the last 250 ms before a power cut, a copy while the outside file fails or stalls, and [L950](L950-put-back-after-a-short-recovery.md).
+
 ## Variants outside the fault model
 
 These left the known issues in 0.8.0. Each needs a rollback beside a second fault, or of the only copy, and each has two histories below that no process can tell apart.
@@ -102,7 +119,7 @@ Apart from the fifth row and the memory image, each now also needs a copy that t
 | Must start as current | Cannot be told from | Test of the limit |
 |---|---|---|
 | The directory has moved to another machine, or has never had a writable outside file; a container has lost that file | An old copy starts there | `RollbackDetectorTest#acceptsAnOldCopyOnAnotherMachine` |
-| The machine lost power at t | The outside file is restored from t too, or the node was killed within 250 ms of a copy at t | The first test of the next table |
+| The machine lost power at t | The outside file is restored from t too, or the machine lost power within 250 ms of a copy at t | The first test of the next table |
 
 In each row, the running processes have the same disks, memory and messages in both histories. The manual requires service in the first, so any
 deterministic rule also serves in the second. Time does not separate them: the first may include an idle period or an outage of any length.

@@ -96,6 +96,18 @@ final class RolledBackDiskTest {
     assertThat(nodeC.replica.getLostVoterIds()).containsExactly(nodeA.id, nodeB.id);
   }
 
+  @Test
+  void keepsCommitsDespiteAReportedOldCopyBesideAnEmptyDisk() {
+    FakeDisk copyB = nodeB.disk.createRecognizedCopy();
+    commitWithoutNodeC();
+    nodeA.restartWith(nodeA.disk.createLost());
+    nodeB.restartWith(copyB);
+    nodeC.start();
+
+    assertNoCommitIsLost();
+    assertThat(nodeC.replica.getLostVoterIds()).containsExactly(nodeA.id, nodeB.id);
+  }
+
   /** Node A cannot know whether nodes B and C have recovered without it. */
   @ParameterizedTest
   @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2"})
@@ -195,6 +207,7 @@ final class RolledBackDiskTest {
     assertViolationOccurs("lacks committed index");
   }
 
+  /** The outside files of nodes A and B are rolled back with their disks. */
   @Test
   void losesCommitsToTwoCopiesOfRunningNodes() {
     FakeDisk copyA = nodeA.disk.createCopy();
@@ -206,6 +219,7 @@ final class RolledBackDiskTest {
     assertViolationOccurs("lacks committed index");
   }
 
+  /** The outside files of node B are rolled back with its disk. */
   @Test
   void losesCommitsToACopyBesideAnEmptyDisk() {
     FakeDisk copyB = nodeB.disk.createCopy();

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
+import io.cedarleaf.tx.server.bootstrap.LogEndWitness;
 import io.cedarleaf.tx.server.bootstrap.MetadataLoader;
 import io.cedarleaf.tx.server.bootstrap.NativeLibraries;
 import io.cedarleaf.tx.server.bootstrap.RollbackDetector;
@@ -254,6 +255,11 @@ public final class Node implements Closeable {
     loopGroup.start();
     loops = loopGroup;
     mapStore = maps;
+    for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
+      LogEndWitness witness = rollbackDetector.getLogEndWitness(loopIndex);
+      // mutation rollback-log-end-witness: delete statement
+      loopGroup.getThreads().get(loopIndex).attachLogEndWitness(witness);
+    }
     // No frame and no request reaches a loop before the first increment.
     rollbackDetector.startCounting(
         maps::getMap, loopIndex -> loopGroup.getThreads().get(loopIndex).getDurableLogEnd());

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.server.diagnosis.ClusterStatus;
+import io.cedarleaf.tx.storage.file.DiskDirectory;
 import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,6 +206,54 @@ class FoundingTest {
     assertThat(cluster.readRecord(0, "note/1").get("value").asString()).isEqualTo("second");
   }
 
+  /** A named pipe stalls the next increment, so the copy and the kill are in the same interval. */
+  @Test
+  @DetectsMutation(
+      name = "rollback-log-end-witness",
+      rule = "A node stores the end of its log outside the data directory before it confirms.")
+  void logFromAfterTheLastIncrementDoesNotServe() throws Exception {
+    TestCluster cluster = startCluster("cluster", 1);
+    Path logDirectory = nodes.getFirst().getDataDirectory().resolve("loop-0/log");
+    Path counterFile = logDirectory.resolveSibling("counter");
+    Path savedCounter = Files.createLink(directory.resolve("saved-counter"), counterFile);
+    replaceWithPipe(counterFile);
+    Path oldCopy = Files.createDirectory(directory.resolve("old-copy"));
+    for (String name : new DiskDirectory(logDirectory).listFiles()) {
+      try {
+        Files.copy(logDirectory.resolve(name), oldCopy.resolve(name));
+      } catch (NoSuchFileException e) {
+        // The node has removed a spare file meanwhile.
+        assertThat(name).doesNotEndWith(".id");
+      }
+    }
+    putNote(cluster, 0, "second");
+    cluster.processes.kill();
+    Files.move(savedCounter, counterFile, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(logDirectory, directory.resolve("current-log"));
+    Files.move(oldCopy, logDirectory);
+
+    cluster.processes.startNode(0);
+
+    assertRefusesService(cluster, "loop-0/log is an old copy");
+  }
+
+  /** A start without an outside counter does not read the log ends. */
+  @Test
+  void commitsWhileTheWriteOfTheLogEndStalls() throws Exception {
+    TestCluster cluster = startCluster("cluster", 1);
+    cluster.processes.kill();
+    String counterPath =
+        Files.readString(nodes.getFirst().getDataDirectory().resolve("counter.path"));
+    Files.delete(Path.of(counterPath));
+    replaceWithPipe(Path.of(counterPath.replaceFirst("counter$", "log-ends")));
+
+    cluster.start();
+    putNote(cluster, 0, "second");
+    putNote(cluster, 0, "third");
+
+    assertThat(nodes.getFirst().getLogFile()).content().contains("log-ends is stalled");
+  }
+
   @Test
   void unitRestartsANodeWhoseHeapIsExhausted() throws Exception {
     String key = "RestartPreventExitStatus=";
@@ -257,6 +308,13 @@ class FoundingTest {
     cluster.start();
     putNote(cluster, 0, "first");
     return cluster;
+  }
+
+  /** An open of a named pipe blocks until its other end is opened. */
+  private void replaceWithPipe(Path file) throws IOException, InterruptedException {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Files.move(pipe, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void putNote(TestCluster cluster, int nodeId, String value)

@@ -49,6 +49,18 @@ final class LogIdentity {
     return position;
   }
 
+  /** Returns whether the log in path is the one that getPosition names. */
+  boolean isAdopted() {
+    return isAdopted;
+  }
+
+  /** Records that the log which getPosition names has reached end. */
+  void advanceEnd(LogEnd end) {
+    if (LogEnd.ORDER.compare(end, position.end()) > 0) {
+      position = new Position(position.logId(), end);
+    }
+  }
+
   /** Returns the names in the log's directory, without creating it. */
   List<String> listFiles() throws IOException {
     return Files.isDirectory(path) ? new DiskDirectory(path).listFiles() : List.of();

@@ -65,7 +65,7 @@ import org.slf4j.LoggerFactory;
  * its node, and continues that witness's count.
  *
  * <p>A loop's counter also has the ID and the durable end of that loop's log; see {@link
- * LogIdentity}.
+ * LogIdentity}. A {@link LogEndWitness} has the ends that the log reaches between two increments.
  */
 public final class RollbackDetector implements Closeable {
   /**
@@ -121,6 +121,9 @@ public final class RollbackDetector implements Closeable {
 
   /** By loop index. */
   private final List<LogIdentity> logs = new ArrayList<>();
+
+  /** By loop index. */
+  private final List<LogEndWitness> logEndWitnesses;
 
   private final Path witnessFile;
 
@@ -182,6 +185,15 @@ public final class RollbackDetector implements Closeable {
                 "cedartx-%s-%d.counter"
                     .formatted(metadata.getClusterMap().getClusterId(), metadata.getNodeId()));
     witnessPathFile = dataDirectory.resolve(WITNESS_PATH_FILE);
+    logEndWitnesses =
+        IntStream.range(0, logs.size())
+            .mapToObj(loopIndex -> new LogEndWitness(witnessFile, loopIndex))
+            .toList();
+  }
+
+  /** The loop with loopIndex must use the result from before {@link #startCounting} on. */
+  public LogEndWitness getLogEndWitness(int loopIndex) {
+    return logEndWitnesses.get(loopIndex);
   }
 
   /**
@@ -247,6 +259,12 @@ public final class RollbackDetector implements Closeable {
           value);
       markOutdatedReplicas(lowestValue, hasNewestWitness);
     }
+    // mutation rollback-deleted-counter: replace condition with `true`
+    if (getOwnValue(witness) > 0) {
+      advanceLogEnds(readWitnessBytes(LogEndWitness.resolveFile(witnessFile)));
+    }
+    // mutation rollback-earlier-log-ends: delete statement
+    advanceLogEnds(readEarlierLogEnds());
     for (int loopIndex = 0; loopIndex < logs.size(); loopIndex++) {
       // mutation rollback-old-log: delete statement
       markReplicasIfLogIsOld(loopIndex);
@@ -254,6 +272,27 @@ public final class RollbackDetector implements Closeable {
       if (!outdatedFiles.isEmpty()) {
         logs.get(loopIndex).discardId();
       }
+    }
+  }
+
+  /** fileBytes are those of a LogEndWitness. */
+  private void advanceLogEnds(byte[] fileBytes) throws IOException {
+    for (int loopIndex = 0; loopIndex < logs.size(); loopIndex++) {
+      LogIdentity log = logs.get(loopIndex);
+      long value = readCounter(counterFiles.get(loopIndex)).map(Counter::value).orElse(0L);
+      log.advanceEnd(
+          LogEndWitness.decodeEnd(fileBytes, loopIndex, log.getPosition().logId(), value));
+    }
+  }
+
+  /** Ignores a failure, as readEarlierWitness does. */
+  private byte[] readEarlierLogEnds() throws InterruptedException {
+    Path file = earlierWitnessFile;
+    try {
+      return file == null ? new byte[0] : readWitnessBytes(LogEndWitness.resolveFile(file));
+    } catch (IOException e) {
+      logger.warn("Ignoring the log ends beside {}: {}", file, e.toString());
+      return new byte[0];
     }
   }
 
@@ -315,10 +354,11 @@ public final class RollbackDetector implements Closeable {
     LogIdentity log = logs.get(loopIndex);
     if (log.isOutdated()) {
       logger.warn(
-          "The log in {} is an old copy, so its replicas are lost: it has another ID or an earlier end than {}, which {} has recorded",
+          "The log in {} is an old copy, so its replicas are lost: it has another ID or an earlier end than {}, which {} or {} has recorded",
           log.getPath(),
           log.getPosition(),
-          counterFiles.get(loopIndex));
+          counterFiles.get(loopIndex),
+          LogEndWitness.resolveFile(witnessFile));
       // mutation rollback-old-log-scope: replace `group % logs.size() == loopIndex` with `true`
       ReplicaMarks.markOutdatedReplicas(
           marks,
@@ -420,6 +460,7 @@ public final class RollbackDetector implements Closeable {
     MoreExecutors.shutdownAndAwaitTermination(executor, timeout);
     // mutation rollback-stop-timeout: replace `shutdown` with `close`
     witnessExecutor.shutdown();
+    logEndWitnesses.forEach(LogEndWitness::close);
   }
 
   /** A read-only parent directory or a full disk must not stop the node. */
@@ -435,6 +476,13 @@ public final class RollbackDetector implements Closeable {
           dormantGroups = DormantGroups.NONE;
         }
         counter = new Counter(counter.directoryId(), value + 1);
+        for (int loopIndex = 0; loopIndex < logs.size(); loopIndex++) {
+          LogIdentity log = logs.get(loopIndex);
+          // mutation rollback-unadopted-log-end: replace condition with `true`
+          if (log.isAdopted()) {
+            getLogEndWitness(loopIndex).startIncrement(log.getPosition().logId(), counter.value());
+          }
+        }
         for (int index = 0; index < counterFiles.size(); index++) {
           Path file = counterFiles.get(index);
           LogIdentity.Position log =

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
+import io.cedarleaf.tx.server.bootstrap.LogEndWitness;
 import io.cedarleaf.tx.server.cpu.CoreUsage;
 import io.cedarleaf.tx.server.cpu.ThreadPinner;
 import io.cedarleaf.tx.server.loop.NodeLoop;
@@ -66,6 +67,7 @@ public final class LoopThread
       new VmGeneration(Path.of(System.getProperty("cedartx.vmclockFile", "/dev/vmclock0")));
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
   private static final int MAX_QUEUED_SIBLING_BYTES = 128 << 20;
+  private static final long WITNESS_CHECK_INTERVAL_NANOS = 500_000_000;
 
   private final LoopIdentity identity;
   private final LoopOptions options;
@@ -96,6 +98,7 @@ public final class LoopThread
   private final LongAdder receivedFrameCount = new LongAdder();
   private final LongAdder receivedByteCount = new LongAdder();
   private volatile @Nullable NodeLoop loop;
+  private volatile @Nullable LogEndWitness logEndWitness;
   private @Nullable InProcessNetwork inProcessNetwork;
   private @Nullable Path loopDirectory;
   private volatile int publishedRequestCount;
@@ -197,6 +200,17 @@ public final class LoopThread
   /** Thread-safe. Requires a successful start. */
   public LogEnd getDurableLogEnd() {
     return requireNonNull(loop).getDurableLogEnd();
+  }
+
+  /** Makes the log store its end in witness before each acknowledgment. Requires a start. */
+  public void attachLogEndWitness(LogEndWitness witness) {
+    logEndWitness = witness;
+    execute(() -> checkForWitnessStalls(witness));
+  }
+
+  private void checkForWitnessStalls(LogEndWitness witness) {
+    witness.checkForStall();
+    schedule(WITNESS_CHECK_INTERVAL_NANOS, () -> checkForWitnessStalls(witness));
   }
 
   /** Thread-safe. */
@@ -411,7 +425,19 @@ public final class LoopThread
 
   @Override
   public void executeOnLogThread(Runnable task) {
-    logThread.execute(task);
+    LogEndWitness witness = logEndWitness;
+    // The previous frame was acknowledged, so a write that still runs is stalled on its thread.
+    (witness != null && witness.isWriting() ? diskThreads : logThread).execute(task);
+  }
+
+  @Override
+  public void executeAfterLogWrite(Runnable task) {
+    LogEndWitness witness = logEndWitness;
+    if (witness == null) {
+      execute(task);
+    } else {
+      witness.storeEnd(getDurableLogEnd(), () -> execute(task));
+    }
   }
 
   @Override

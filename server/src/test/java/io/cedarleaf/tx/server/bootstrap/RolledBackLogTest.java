@@ -1,33 +1,45 @@
 package io.cedarleaf.tx.server.bootstrap;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.file.DiskDirectory;
+import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A RollbackDetector with real logs. Loop 0 has group 0, and loop 1 has group 1. */
 @Timeout(60)
 class RolledBackLogTest {
   /** Runs all tasks on the test's thread. */
-  private record QueueEnvironment(Queue<Runnable> tasks) implements StorageEnvironment {
+  private record QueueEnvironment(Queue<Runnable> tasks, Consumer<Runnable> acknowledger)
+      implements StorageEnvironment {
     @Override
     public long getNowNanos() {
       return System.nanoTime();
@@ -36,6 +48,11 @@ class RolledBackLogTest {
     @Override
     public void execute(Runnable task) {
       tasks.add(task);
+    }
+
+    @Override
+    public void executeAfterLogWrite(Runnable task) {
+      acknowledger.accept(task);
     }
 
     @Override
@@ -64,9 +81,7 @@ class RolledBackLogTest {
 
   @BeforeEach
   void createDataDirectory() throws Exception {
-    dataDirectory = volume.resolve("data");
-    logDirectory = dataDirectory.resolve("loop-1/log");
-    marks = new DiskDirectory(dataDirectory.resolve("marks"));
+    useDirectory(volume.resolve("data"));
     runNode();
     // The replicas of a new directory are unverified until their first admission.
     marks.deleteFile("0.unverified");
@@ -104,6 +119,134 @@ class RolledBackLogTest {
     runNode();
 
     assertThat(listMarks()).contains("1.outdated");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-log-end-write",
+      rule = "A copy that lacks a frame from after the last increment is an old copy.")
+  void recognizesADirectoryFromJustBeforeAKill() throws Exception {
+    useDirectory(runNodeUntilKill());
+    runNode();
+    assertThat(listMarks()).containsExactlyInAnyOrder("1.outdated", "map.unconfirmed");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-earlier-log-ends",
+      rule = "A copy under another parent directory is compared with its source's log ends.")
+  void recognizesADirectoryFromJustBeforeAKillUnderAnotherParent() throws Exception {
+    Path parent = Files.createDirectory(volume.resolve("other-volume"));
+    useDirectory(Files.move(runNodeUntilKill(), parent.resolve("data")));
+    runNode();
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  /** The other loop increments the counter while the first copy runs. */
+  @Test
+  void recognizesEachLogFromJustBeforeAKillAndThenAcceptsTheCurrentLog() throws Exception {
+    Path oldLog = runNodeUntilKill().resolve("loop-1/log");
+    Path currentLog = copyLog();
+    for (int startCount = 0; startCount < 3; startCount++) {
+      restoreLog(copyDirectory(oldLog));
+      runNode();
+      assertThat(listMarks()).contains("1.outdated");
+    }
+
+    restoreLog(currentLog);
+    runNode();
+
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-unadopted-log-end",
+      rule = "An outdated log stores no end under the ID of the current log.")
+  void acceptsTheCurrentLogAfterAnOldLogHasOutgrownItUntilAKill() throws Exception {
+    Path oldLog = copyLog();
+    runNode();
+    Path currentLog = copyLog();
+    restoreLog(oldLog);
+    runNode();
+    runNodeUntilKill();
+
+    restoreLog(currentLog);
+    runNode();
+
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  /** A power cut leaves the file of the log ends at any earlier state. */
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "earlier", "missing", "empty", "truncated", "damaged"})
+  void acceptsTheCurrentDirectoryAfterAKillOrAPowerCut(String fileState) throws Exception {
+    runNodeUntilKill();
+    Path file = LogEndWitness.resolveFile(readWitnessPath());
+    byte[] earlierBytes = Files.readAllBytes(file);
+    runNodeUntilKill();
+    byte[] bytes = Files.readAllBytes(file);
+    switch (fileState) {
+      case "earlier" -> Files.write(file, earlierBytes);
+      case "missing" -> Files.delete(file);
+      case "empty" -> Files.write(file, new byte[0]);
+      case "truncated" -> Files.write(file, Arrays.copyOf(bytes, bytes.length - 10));
+      case "damaged" -> {
+        bytes[bytes.length - 8]++;
+        Files.write(file, bytes);
+      }
+      default -> assertThat(bytes).isNotEqualTo(earlierBytes);
+    }
+
+    runNode();
+
+    assertThat(listMarks()).isEmpty();
+  }
+
+  /** The later runs store no log end, like those of release 0.8.0. */
+  @Test
+  @DetectsMutation(
+      name = "rollback-log-end-increment",
+      rule = "A log end from another increment says nothing about a log.")
+  void acceptsALogThatHasRestartedItsSequenceSinceItsEndWasStored() throws Exception {
+    growAndCopyLog();
+    runNodeUntilKill();
+    for (String name : new DiskDirectory(logDirectory).listFiles()) {
+      if (!name.endsWith(".id")) {
+        Files.delete(logDirectory.resolve(name));
+      }
+    }
+    runNode();
+    runNode();
+    assertThat(listMarks()).isEmpty();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-deleted-counter",
+      rule = "The deletion of an outside counter also cancels the log ends beside it.")
+  void acceptsACopyFromJustBeforeAKillOnceTheOutsideCounterIsDeleted() throws Exception {
+    useDirectory(runNodeUntilKill());
+    Files.delete(readWitnessPath());
+    runNode();
+    runNode();
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  @Test
+  void recognizesALogWhoseReplacementHasRecoveredJustBeforeAKill() throws Exception {
+    Path oldLog = copyLog();
+    runNode();
+    Path replacedLog = copyLog();
+    restoreLog(oldLog);
+    runNodeUntilKill(() -> Files.deleteIfExists(logDirectory.resolve("1.outdated")));
+
+    restoreLog(replacedLog);
+    runNode();
+
+    boolean isOldCopy = listMarks().contains("1.outdated");
+    KnownBug.expectFailure(
+        "L950", "isOldCopy", () -> assertThat(isOldCopy).as("isOldCopy").isTrue());
   }
 
   @Test
@@ -273,6 +416,52 @@ class RolledBackLogTest {
     Files.write(segment, bytes.putInt(checkedBytes, (int) checksum.getValue()).array());
   }
 
+  /**
+   * Runs the node for one increment, after which loop 1 acknowledges a frame. Returns a copy of the
+   * data directory from between the two.
+   */
+  private Path runNodeUntilKill() throws Exception {
+    return runNodeUntilKill(() -> {});
+  }
+
+  /** Like the other runNodeUntilKill, and runs beforeFrame after the copy. */
+  private Path runNodeUntilKill(BackgroundTasks.Task beforeFrame) throws Exception {
+    var detector = createDetector();
+    LogEndWitness witness = detector.getLogEndWitness(1);
+    var log = new AtomicReference<WriteAheadLog>();
+    Consumer<Runnable> acknowledger =
+        task -> witness.storeEnd(requireNonNull(log.get()).getDurableEnd(), () -> tasks.add(task));
+    try (var firstLog = openLog(0);
+        var secondLog = openLog(1, acknowledger)) {
+      log.set(secondLog);
+      // An unchecked exception fails an increment before its first write, and ends the periodic
+      // ones.
+      var isKilled = new AtomicBoolean();
+      detector.startCounting(
+          () -> {
+            checkState(!isKilled.getAndSet(true), "the node was killed");
+            return createMetadata().getClusterMap();
+          },
+          loopIndex -> (loopIndex == 0 ? firstLog : secondLog).getDurableEnd());
+      Path copy = copyDirectory(dataDirectory);
+      beforeFrame.run();
+      writeFrame(secondLog);
+      return copy;
+    } finally {
+      detector.close();
+    }
+  }
+
+  private void useDirectory(Path directory) throws IOException {
+    dataDirectory = directory;
+    logDirectory = dataDirectory.resolve("loop-1/log");
+    marks = new DiskDirectory(dataDirectory.resolve("marks"));
+  }
+
+  private Path readWitnessPath() throws IOException {
+    return Path.of(Files.readString(dataDirectory.resolve("counter.path")));
+  }
+
   private Path growAndCopyLog() throws Exception {
     for (int startCount = 0; startCount < 5; startCount++) {
       runNode();
@@ -328,10 +517,14 @@ class RolledBackLogTest {
   }
 
   private WriteAheadLog openLog(int loopIndex) throws IOException {
+    return openLog(loopIndex, tasks::add);
+  }
+
+  private WriteAheadLog openLog(int loopIndex, Consumer<Runnable> acknowledger) throws IOException {
     return WriteAheadLog.open(
         new DiskDirectory(dataDirectory.resolve("loop-" + loopIndex, "log")),
         new WriteAheadLog.Options(64 << 10),
-        new QueueEnvironment(tasks));
+        new QueueEnvironment(tasks, acknowledger));
   }
 
   private void writeFrame(WriteAheadLog log) {
@@ -343,9 +536,15 @@ class RolledBackLogTest {
   }
 
   private Path copyLog() throws IOException {
+    return copyDirectory(logDirectory);
+  }
+
+  private Path copyDirectory(Path source) throws IOException {
     Path copy = Files.createTempDirectory(volume, "copy");
-    for (String name : new DiskDirectory(logDirectory).listFiles()) {
-      Files.copy(logDirectory.resolve(name), copy.resolve(name));
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.skip(1).toList()) {
+        Files.copy(path, copy.resolve(source.relativize(path)));
+      }
     }
     return copy;
   }

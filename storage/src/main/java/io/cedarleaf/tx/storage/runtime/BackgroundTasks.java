@@ -33,15 +33,24 @@ public final class BackgroundTasks {
 
   /** Runs task on the calling thread, which must be a background thread. */
   public void runTask(Task task) {
+    runTask(task, () -> {});
+  }
+
+  /**
+   * Like the other runTask, and runs callback if task has succeeded. close does not wait for it.
+   */
+  public void runTask(Task task, Runnable callback) {
     try {
       runningLock.readLock().lock();
       try {
-        if (!stopped) {
-          task.run();
+        if (stopped) {
+          return;
         }
+        task.run();
       } finally {
         runningLock.readLock().unlock();
       }
+      callback.run();
     } catch (IOException | RuntimeException | Error error) {
       stopped = true;
       environment.reportFatalError(error);

@@ -24,6 +24,14 @@ public interface StorageEnvironment {
     executeInBackground(task);
   }
 
+  /**
+   * Like execute, for the task that acknowledges a durable frame of the log. Called on the thread
+   * that has written the frame, and may block it.
+   */
+  default void executeAfterLogWrite(Runnable task) {
+    execute(task);
+  }
+
   /** Like executeInBackground, for the store's writes and the reads that commits wait for. */
   default void executeOnStoreThread(Runnable task) {
     executeInBackground(task);

@@ -7,6 +7,6 @@ public record LogEnd(long sequence, long sizeBytes) {
   /** Precedes the end of every frame. */
   public static final LogEnd ZERO = new LogEnd(0, 0);
 
-  static final Comparator<LogEnd> ORDER =
+  public static final Comparator<LogEnd> ORDER =
       Comparator.comparingLong(LogEnd::sequence).thenComparingLong(LogEnd::sizeBytes);
 }

@@ -59,8 +59,9 @@ final class LogWriter {
     this.segments = segments;
     this.segmentWriter = segmentWriter;
     this.maintainer = maintainer;
-    BackgroundTasks.Task write = this::writeBatch;
-    writeBatchTask = () -> backgroundTasks.runTask(write);
+    BackgroundTasks.Task write = () -> segmentWriter.writeFrame(writingFrame);
+    Runnable acknowledge = () -> environment.executeAfterLogWrite(finishBatchTask);
+    writeBatchTask = () -> backgroundTasks.runTask(write, acknowledge);
   }
 
   /** Blocks until the first segment of this process is durable. */
@@ -161,12 +162,6 @@ final class LogWriter {
     isFrameOpen = false;
     writingBytes = frame.getPayloadBytes();
     frame.finishFrame(segments.getOldest().sequence);
-  }
-
-  /** Runs on the log thread. */
-  private void writeBatch() throws IOException {
-    segmentWriter.writeFrame(writingFrame);
-    environment.execute(finishBatchTask);
   }
 
   private void finishBatch() {

@@ -261,6 +261,11 @@ public final class LoopContext implements StorageEnvironment {
   }
 
   @Override
+  public void executeAfterLogWrite(Runnable task) {
+    environment.executeAfterLogWrite(() -> runTask(task));
+  }
+
+  @Override
   public void reportFatalError(Throwable error) {
     fail("had a storage failure", error);
   }

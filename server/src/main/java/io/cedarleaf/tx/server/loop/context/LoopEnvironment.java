@@ -76,6 +76,11 @@ public interface LoopEnvironment {
     executeInBackground(task);
   }
 
+  /** Like execute, for the task that acknowledges a durable frame. May block the log's thread. */
+  default void executeAfterLogWrite(Runnable task) {
+    execute(task);
+  }
+
   /**
    * Writes to this loop's disk and syncs it, without blocking and without changing stored data.
    * Runs callback on this loop when the sync has succeeded or could not be started. A failed sync

@@ -1,0 +1,197 @@
+package io.cedarleaf.tx.server.bootstrap;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.cedarleaf.tx.storage.wal.LogEnd;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the durable end of one loop's log outside the data directory, before each acknowledgment.
+ * That exposes a copy from after the last increment of the {@link RollbackDetector}. The file has a
+ * slot for each loop, and is never synced: a kill keeps the page cache, and a power cut leaves a
+ * slot behind its log.
+ *
+ * <p>The file is not mapped, because a stalled page fault would block the JVM's safepoints.
+ */
+public final class LogEndWitness {
+  /** The log with logId was the current one at the increment to counterValue. */
+  private record Increment(long logId, long counterValue) {}
+
+  /** Divides a sector, so that no slot spans two. */
+  private static final int SLOT_BYTES = 64;
+
+  private static final Logger logger = LoggerFactory.getLogger(LogEndWitness.class);
+
+  private final Path file;
+  private final int loopIndex;
+  private volatile @Nullable Increment increment;
+
+  /** The callback of the running write, unless checkForStall has taken it. */
+  private final AtomicReference<@Nullable Runnable> waitingCallback = new AtomicReference<>();
+
+  private volatile boolean isWriting;
+  private final AtomicLong writeCount = new AtomicLong();
+  private long checkedWriteCount;
+
+  /** Guarded by this, but written to outside the lock. */
+  private @Nullable FileChannel channel;
+
+  private boolean isClosed;
+
+  /** The increment during which the last write has failed, or null if it has succeeded. */
+  private @Nullable Increment failedIncrement;
+
+  LogEndWitness(Path counterFile, int loopIndex) {
+    file = resolveFile(counterFile);
+    this.loopIndex = loopIndex;
+  }
+
+  /** Returns the file that accompanies the outside counter in counterFile. */
+  static Path resolveFile(Path counterFile) {
+    return Path.of(counterFile.toString().replaceFirst("\\.counter$", "") + ".log-ends");
+  }
+
+  /**
+   * Returns the end that fileBytes have for the log with logId, whose loop has counterValue, or
+   * ZERO. A slot from another increment says nothing: an earlier one is covered by the loop's
+   * counter, and a later one by the outside counter, unless an operator has deleted that.
+   */
+  static LogEnd decodeEnd(byte[] fileBytes, int loopIndex, long logId, long counterValue) {
+    int offset = Math.min(loopIndex * SLOT_BYTES, fileBytes.length);
+    byte[] slot = Arrays.copyOfRange(fileBytes, offset, offset + SLOT_BYTES);
+    ByteBuffer fields = ByteBuffer.wrap(slot);
+    var stored = new Increment(fields.getLong(), fields.getLong());
+    var end = new LogEnd(fields.getLong(), fields.getLong());
+    // mutation rollback-log-end-increment: replace `<= 1` with `>= 0`
+    return stored.logId() == logId
+            && Math.abs(stored.counterValue() - counterValue) <= 1
+            && Bytes.indexOf(slot, encodeSlot(stored, end)) == 0
+        ? end
+        : LogEnd.ZERO;
+  }
+
+  /** Must precede the writes of counterValue. Nothing is stored before the first call. */
+  void startIncrement(long logId, long counterValue) {
+    increment = new Increment(logId, counterValue);
+  }
+
+  /**
+   * Stores end, which must be durable, and then runs callback. Blocks, so call it off the loop, and
+   * only after the previous callback. It stores nothing while an earlier write is stalled.
+   */
+  public void storeEnd(LogEnd end, Runnable callback) {
+    Increment current = increment;
+    if (current == null || isWriting || current.equals(failedIncrement)) {
+      callback.run();
+      return;
+    }
+    isWriting = true;
+    writeCount.incrementAndGet();
+    waitingCallback.set(callback);
+    writeSlot(current, end);
+    Runnable remainingCallback = waitingCallback.getAndSet(null);
+    isWriting = false;
+    if (remainingCallback != null) {
+      remainingCallback.run();
+    }
+  }
+
+  /** Returns whether a thread is inside a write of storeEnd. Thread-safe. */
+  public boolean isWriting() {
+    return isWriting;
+  }
+
+  /**
+   * Runs the callback of a write that had begun before the previous call, so that a stalled volume
+   * does not stop the log. Never blocks. Call it periodically, on one thread.
+   */
+  public void checkForStall() {
+    Runnable callback = waitingCallback.get();
+    long count = writeCount.get();
+    if (callback != null
+        && count == checkedWriteCount
+        && waitingCallback.compareAndSet(callback, null)) {
+      logger.warn("A write of {} is stalled, so loop={} continues without it", file, loopIndex);
+      // mutation rollback-stalled-log-end: delete statement
+      callback.run();
+    }
+    checkedWriteCount = count;
+  }
+
+  /** Closes the file on another thread, since that waits for a stalled write. */
+  synchronized void close() {
+    isClosed = true;
+    FileChannel opened = channel;
+    if (opened != null) {
+      Thread.ofPlatform().daemon().name("witness-close").start(() -> closeChannel(opened));
+    }
+  }
+
+  /** A read-only directory or a full disk must not stop the node. */
+  private void writeSlot(Increment current, LogEnd end) {
+    try {
+      FileChannel target = openChannel();
+      ByteBuffer slot = ByteBuffer.wrap(encodeSlot(current, end));
+      while (target != null && slot.hasRemaining()) {
+        // mutation rollback-log-end-write: replace statement with `slot.get();`
+        target.write(slot, (long) loopIndex * SLOT_BYTES + slot.position());
+      }
+      failedIncrement = null;
+    } catch (IOException e) {
+      if (failedIncrement == null) {
+        logger.warn(
+            "A copy of the data directory from just before a kill will not be recognized by {}: {}",
+            file,
+            e.toString());
+      }
+      failedIncrement = current;
+    }
+  }
+
+  /** Returns null after close. */
+  private @Nullable FileChannel openChannel() throws IOException {
+    synchronized (this) {
+      if (isClosed || channel != null) {
+        return isClosed ? null : channel;
+      }
+    }
+    FileChannel opened = FileChannel.open(file, CREATE, WRITE);
+    synchronized (this) {
+      if (!isClosed) {
+        channel = opened;
+        return opened;
+      }
+    }
+    closeChannel(opened);
+    return null;
+  }
+
+  private void closeChannel(FileChannel opened) {
+    try {
+      opened.close();
+    } catch (IOException e) {
+      logger.warn("Cannot close {}: {}", file, e.toString());
+    }
+  }
+
+  private static byte[] encodeSlot(Increment increment, LogEnd end) {
+    return DataDirectory.appendChecksum(
+        Bytes.concat(
+            Longs.toByteArray(increment.logId()),
+            Longs.toByteArray(increment.counterValue()),
+            Longs.toByteArray(end.sequence()),
+            Longs.toByteArray(end.sizeBytes())));
+  }
+}

@@ -13,3 +13,5 @@ A conditional stop was rejected, since it can succeed on some shards only.
 **Cost.** After a gap, `fence` needs `--standby-endpoints` until the gap is pruned. Resuming needs cluster version 2. At version 1 the shards stay stopped until the upgrade is finalized, and the command says so. A rerun then resumes them, as it does after a promotion that was killed before it could. Refusing `--at` at version 1 was rejected, since it is the only way to promote in front of a gap.
 
 **Test.** `StandbyClusterTest#fenceRefusesAGapUntilAStandbyHasPassedIt`, `ArchiveTest#standbyFollowsOnIfItPassesTheTimeOfAPromotionJustBeforeTheStop`, `#standbyAtVersion1WaitsForItsFinalization`, and `StandbyTest#promotionCanBeAbandonedOnlyUntilItHasItsTimestamp`.
+
+`ArchiveTest#standbyAtVersion1FollowsOnIfItPassesTheTimeOfAPromotion` is the expected failure for cluster version 1.

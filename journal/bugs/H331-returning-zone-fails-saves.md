@@ -37,5 +37,5 @@ The run verified, counters included: 45,585,037 commits, 4,101,151 records and 1
 - **A return still overloads the survivors.** About four fifths of the first return's failures came before any disk was at its reserve. From second 340 to 480, the mean survivor had 0.32 idle cores, against 0.53 while the zone was down, and no host withheld more than 0.28 cores on average. So the first cause's fix is not sufficient on these hosts.
 - **The second return began with 0.6 GiB less free space on each sender,** and mostly failed with `DISK_FULL`, until about a minute after the last node was ready. [H730](H730-returning-node-fills-its-disk.md) has the disks' figures.
 - **The first return installed 84 snapshots for 61 replicas,** and aborted 18 installs. The second installed 65, and aborted 21. The reasons were not examined.
-- **The backup had no restorable time after second 348.** Its first full backup ended at second 171. During the returns its feed expired four times, and all five further full backups lost their pins. The delay before the next attempt grew from 2 to 512 s, and a new gap did not reset it.
+- **The backup had no restorable time after second 348.** Its first full backup ended at second 171. During the returns its feed expired four times, and all five further full backups lost their pins. The delay before the next attempt grew from 2 to 512 s, and a new gap did not reset it. That delay is [now limited](H332-lagging-feed-fills-disk.md).
 - **The dead feed's expiry failed saves,** which it had not in run E ([H332](H332-lagging-feed-fills-disk.md)). One node made all those refusals, 16 to 24 s after the expiry. Of that phase's failed reads, 113,655 were never sent by one generator.

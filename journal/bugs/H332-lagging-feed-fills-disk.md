@@ -10,6 +10,10 @@
 
 **Result.** In the last run on 15 machines, and the last on six, the dead feed failed no save, and the backup's feed outlived it. Two earlier runs on 15 machines, before the last changes, had failed saves at the expiry, though no survivor's disk filled then.
 
+**The delay before the next full backup.** In the [last run of H331](H331-returning-zone-fails-saves.md), five full backups lost their pins, and the delay grew to 512 s while nothing new was restorable. It was one sleep, which no gap could end.
+The scheduler now compares the elapsed time with the delay at every poll, and limits the delay to 30 s while no full backup is connected to the archive's end. That covers the first full backup, a gap and a lost file alike. Resetting the delay at each gap was rejected: it would grow again during the same outage, after the last gap.
+The cost is that a full backup that always fails, for example at a lost value, restarts every 30 s until one is complete. That run was not repeated.
+
 **What remains.** A full backup that needs over two or three minutes on such a disk loses its pin, and starts again. In those two earlier runs none ended. A backup that falls behind while a zone is down can still expire.
 
-**Tests.** `DeadConsumerTest.feedExpiresBeforeFastWritesFillTheDisk`, `RetentionLimitTest`, `CollectionSpeedTest`, and `BlobCollectorTest.freesSpaceAtTheSpeedLimitOfALaggingLoop`.
+**Tests.** `ArchiveTest#failedFullBackupIsRepeatedSoonWhileNothingNewIsRestorable`, `DeadConsumerTest.feedExpiresBeforeFastWritesFillTheDisk`, `RetentionLimitTest`, `CollectionSpeedTest`, and `BlobCollectorTest.freesSpaceAtTheSpeedLimitOfALaggingLoop`.

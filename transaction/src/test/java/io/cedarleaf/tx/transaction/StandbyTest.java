@@ -6,6 +6,7 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
@@ -16,6 +17,7 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
+import io.cedarleaf.tx.api.proto.DateCorrection;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
 import io.cedarleaf.tx.api.proto.Key;
@@ -91,6 +93,43 @@ class StandbyTest extends Scenario {
     assertThat(startCommit(id, add(HOME_KEY, 1)).awaitCommit()).isEqualTo(start + DAY);
     commit(HOME, add(HOME_KEY, 1));
     assertThat(read(HOME_KEY).getCounter()).isEqualTo(9);
+  }
+
+  @Test
+  void lagExcludesTheLeadOfThePrimarysTimestamps() {
+    runRestore(createCorrection(start, 365 * DAY));
+    home.getLeader().writeCheckpoint();
+    home.replicas.forEach(TestReplica::restartStateMachine);
+    home.replaceLeader();
+    cluster.advanceMillis(100_000);
+    assertThat(getLagMillis()).isBetween(98_000L, 103_000L);
+
+    // Timestamps that are ahead lose 10%, so these are those of 50 s.
+    applyBatch(Timestamps.toInterval(Duration.ofSeconds(45)));
+    assertThat(getLagMillis()).isBetween(48_000L, 53_000L);
+
+    // The position precedes this correction, which is 50 s old.
+    runRestore(
+        createCorrection(start + DAY, 366 * DAY - Timestamps.toInterval(Duration.ofSeconds(50))));
+    assertThat(getLagMillis()).isBetween(48_000L, 53_000L);
+  }
+
+  @Test
+  void version1StoresNoCorrection() {
+    home.replicas.forEach(replica -> replica.groupVersion = ClusterVersionNumbers.VERSION_2 - 1);
+
+    assertThat(startRestore(createCorrection(start, DAY)).awaitResponse().hasRefusal()).isTrue();
+  }
+
+  private RestoreRequest.Builder createCorrection(long timestamp, long leadInterval) {
+    var correction =
+        DateCorrection.newBuilder().setTimestamp(timestamp).setLeadInterval(leadInterval);
+    return RestoreRequest.newBuilder()
+        .setFollow(StandbyStart.newBuilder().setTimestamp(start).setPrimaryCorrection(correction));
+  }
+
+  private long getLagMillis() {
+    return home.getLeader().getStatus().getStandbyLagMillis();
   }
 
   @Test

@@ -102,6 +102,7 @@ public final class MaintenanceValidator {
         checkLimit("timestamp", restore.getFollow().getTimestamp(), MAX_RESTORED_TIMESTAMP);
         checkNotNegative("outcome_horizon_millis", restore.getFollow().getOutcomeHorizonMillis());
         validateRetention(restore.getFollow().getRetentionSeconds());
+        checkKnownFields("primary_correction", restore.getFollow().getPrimaryCorrection());
       }
       case APPLY -> validateBatch(restore.getApply());
       case PROMOTE_TIMESTAMP -> {

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cedarleaf.tx.api.proto.ClockHistory;
@@ -121,6 +123,16 @@ final class ArchiveDates {
     Lifetimes latest = lifetimes;
     return new Lifetimes(latest.history(), Math.min(endTimestamp, latest.nowTimestamp()))
         .findMaxTimestamp(age);
+  }
+
+  /** Returns timestamps without their lead over the cluster's clocks. */
+  Range<Long> removeLead(Range<Long> timestamps) {
+    DateCorrection correction =
+        Iterables.getLast(
+            lifetimes.history().getCorrectionsList(), DateCorrection.getDefaultInstance());
+    return Range.closed(
+        TimestampDates.removeLead(correction, timestamps.lowerEndpoint()),
+        TimestampDates.removeLead(correction, timestamps.upperEndpoint()));
   }
 
   private static String formatName(DateCorrection correction) {

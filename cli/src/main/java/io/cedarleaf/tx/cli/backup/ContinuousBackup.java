@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.backup;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Range;
 import io.cedarleaf.tx.api.FeedPosition;
 import io.cedarleaf.tx.api.Limits;
@@ -89,7 +90,7 @@ final class ContinuousBackup {
   /** That of the last collected file, also if it was empty. */
   private long lastFileBytes;
 
-  /** intervalListener is that of {@link ArchiveView}. */
+  /** intervalListener is that of {@link ArchiveView}, but gets dates. */
   ContinuousBackup(
       ClusterConnection connection,
       Archive archive,
@@ -101,8 +102,9 @@ final class ContinuousBackup {
     this.archive = archive;
     this.schedule = schedule;
     this.errors = errors;
-    view = new ArchiveView(intervalListener);
-    fullBackups = new FullBackupScheduler(view, schedule, writerFactory, errors);
+    view = new ArchiveView(timestamps -> intervalListener.accept(dates.removeLead(timestamps)));
+    fullBackups =
+        new FullBackupScheduler(view, schedule, writerFactory, Ticker.systemTicker(), errors);
   }
 
   /** Outlasts outages of the cluster and the target. Throws if the cluster refuses for good. */

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.storage.file.StrictFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -182,6 +183,14 @@ record DirectoryTarget(Path directory) implements Target {
     } catch (DirectoryNotEmptyException _) {
       // It has other files.
     }
+  }
+
+  /** Asks the file system, because EROFS and EPERM differ from EIO only in a localized message. */
+  @Override
+  public boolean isWriteDenied(IOException failure) {
+    // isWritable is false after any error, so isReadable rules out an absent or failing volume.
+    return failure instanceof AccessDeniedException
+        || (Files.isReadable(directory) && !Files.isWritable(directory));
   }
 
   @Override

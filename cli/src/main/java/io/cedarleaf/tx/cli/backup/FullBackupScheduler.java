@@ -1,12 +1,13 @@
 package io.cedarleaf.tx.cli.backup;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.function.Supplier;
 
 /** Writes a full backup into an archive whenever its newest one is too old, or precedes a gap. */
@@ -15,6 +16,9 @@ final class FullBackupScheduler {
   static final long LEASE_INTERVAL = Timestamps.toInterval(Duration.ofMinutes(3));
 
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
+
+  /** Replaces MAX_RETRY_DELAY while the archive's newest time is not restorable. */
+  private static final Duration MAX_URGENT_RETRY_DELAY = Duration.ofSeconds(30);
 
   private final ArchiveView view;
   private final ContinuousBackup.Schedule schedule;
@@ -26,11 +30,19 @@ final class FullBackupScheduler {
 
   private long renewalTimestamp;
 
+  /** Runs from the last failure. */
+  private final Stopwatch failureStopwatch;
+
+  /** Grows with each consecutive failure. Zero after a success. */
+  private Duration retryDelay = Duration.ZERO;
+
   FullBackupScheduler(
       ArchiveView view,
       ContinuousBackup.Schedule schedule,
       Supplier<FullBackupWriter> writerFactory,
+      Ticker ticker,
       PrintWriter errors) {
+    failureStopwatch = Stopwatch.createStarted(ticker);
     this.view = view;
     this.schedule = schedule;
     this.writerFactory = writerFactory;
@@ -38,24 +50,33 @@ final class FullBackupScheduler {
   }
 
   void runUntilInterrupted() throws InterruptedException {
-    Duration retryDelay = schedule.fileInterval();
     while (true) {
       Thread.sleep(ContinuousBackup.POLL_INTERVAL);
-      ArchiveView.Position position = view.getPosition();
-      if (position == null || !isBackupDue(position) || !isBackupDueByListing(position)) {
-        continue;
-      }
-      try {
-        writeBackup(position.archive());
-        retryDelay = schedule.fileInterval();
-      } catch (IOException | CommandException exception) {
-        Progress.printTimedMessage(
-            errors,
-            "The full backup failed, and is repeated in %d s: %s"
-                .formatted(retryDelay.toSeconds(), exception.getMessage()));
-        Thread.sleep(retryDelay);
-        retryDelay = Collections.min(List.of(retryDelay.multipliedBy(4), MAX_RETRY_DELAY));
-      }
+      writeBackupIfDue();
+    }
+  }
+
+  void writeBackupIfDue() throws InterruptedException {
+    ArchiveView.Position position = view.getPosition();
+    if (position == null
+        || failureStopwatch.elapsed().compareTo(limitRetryDelay(position)) < 0
+        || !isBackupDue(position)
+        || !isBackupDueByListing(position)) {
+      return;
+    }
+    try {
+      writeBackup(position.archive());
+      retryDelay = Duration.ZERO;
+    } catch (IOException | CommandException exception) {
+      failureStopwatch.reset().start();
+      retryDelay =
+          retryDelay.isZero()
+              ? schedule.fileInterval()
+              : Comparators.min(retryDelay.multipliedBy(4), MAX_RETRY_DELAY);
+      Progress.printTimedMessage(
+          errors,
+          "The full backup failed, and is repeated in %d s: %s"
+              .formatted(limitRetryDelay(position).toSeconds(), exception.getMessage()));
     }
   }
 
@@ -68,6 +89,12 @@ final class FullBackupScheduler {
       archive.renewLease(snapshot, nowTimestamp);
       renewalTimestamp = nowTimestamp;
     }
+  }
+
+  private Duration limitRetryDelay(ArchiveView.Position position) {
+    return view.findConnectedSnapshot(position.endTimestamp()) == null
+        ? Comparators.min(retryDelay, MAX_URGENT_RETRY_DELAY)
+        : retryDelay;
   }
 
   private boolean isBackupDue(ArchiveView.Position position) {

@@ -78,6 +78,11 @@ record GuardedTarget(Target delegate, Guard guard) implements Target {
   }
 
   @Override
+  public boolean isWriteDenied(IOException failure) {
+    return delegate.isWriteDenied(failure);
+  }
+
+  @Override
   public String toString() {
     return delegate.toString();
   }

@@ -2,14 +2,10 @@ package io.cedarleaf.tx.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * The files with which promotions tell the primary of an {@link Archive} about themselves. They are
@@ -33,23 +29,16 @@ record PromotionMarks(Archive archive) {
 
   /** Keeps an earlier mark. Without a limit, the standby gets the commits up to timestamp. */
   void writeMark(String standbyId, boolean isRehearsal, long timestamp) throws IOException {
-    archive
-        .reopenArchive()
-        .guardTarget()
-        .writeFileIfAbsent(
-            PREFIX + standbyId + (isRehearsal ? REHEARSAL_SUFFIX : TAKEOVER_SUFFIX),
-            Long.toString(timestamp));
-  }
-
-  /** Returns whether failure is due to an archive that this process may only read. */
-  static boolean isDenied(IOException failure) {
-    return Throwables.getCausalChain(failure).stream()
-        .anyMatch(
-            cause ->
-                cause instanceof AccessDeniedException
-                    || String.valueOf(cause.getMessage()).contains("Read-only file system")
-                    || (cause instanceof S3Exception refusal
-                        && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN));
+    Target target = archive.reopenArchive().guardTarget();
+    String name = PREFIX + standbyId + (isRehearsal ? REHEARSAL_SUFFIX : TAKEOVER_SUFFIX);
+    try {
+      target.writeFileIfAbsent(name, Long.toString(timestamp));
+    } catch (S3Target.OutageException exception) {
+      throw exception;
+    } catch (IOException _) {
+      // A full disk still accepts an empty file, and only hasAllCommits needs the timestamp.
+      target.writeFileIfAbsent(name, "");
+    }
   }
 
   /** Returns whether the archive shows that no transaction up to end follows that takeover. */

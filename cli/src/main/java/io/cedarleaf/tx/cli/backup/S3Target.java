@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.cli.common.CommandException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -80,6 +81,8 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
     S3Client client =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .overrideConfiguration(
+                overrides -> overrides.addExecutionInterceptor(new S3ReplyInterceptor()))
             .endpointOverride(endpoint)
             .region(Region.of(region))
             .forcePathStyle(true)
@@ -126,8 +129,10 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
 
   @Override
   public InputStream openFile(String name) throws IOException {
-    return callStore(
-        name, () -> client.getObject(request -> request.bucket(bucket).key(prefix + name)));
+    return new Download(
+        name,
+        callStore(
+            name, () -> client.getObject(request -> request.bucket(bucket).key(prefix + name))));
   }
 
   @Override
@@ -167,6 +172,15 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
         name, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
   }
 
+  @Override
+  public boolean isWriteDenied(IOException failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof S3Exception refusal
+                    && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN);
+  }
+
   /** Returns three lines: the URL, the endpoint and the region. */
   @Override
   public String formatLocation() {
@@ -203,7 +217,7 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
       return call.get();
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(formatPath(name));
-    } catch (SdkException | UncheckedIOException exception) {
+    } catch (RuntimeException exception) {
       String message = formatPath(name) + ": " + exception.getMessage();
       throw isOutage(exception)
           ? new OutageException(message, exception)
@@ -225,14 +239,41 @@ record S3Target(S3Client client, String bucket, String prefix) implements Target
   private static boolean isOutage(RuntimeException exception) {
     if (exception instanceof S3Exception refusal) {
       return refusal.statusCode() >= HttpURLConnection.HTTP_INTERNAL_ERROR
-          || refusal.isThrottlingException();
+          || refusal.isThrottlingException()
+          || S3ReplyInterceptor.isInvalidReply(refusal);
     }
     return Throwables.getCausalChain(exception).stream()
         .anyMatch(
             cause ->
-                cause instanceof SocketException
+                S3ReplyInterceptor.isInvalidReply(cause)
+                    || cause instanceof SocketException
                     || cause instanceof SocketTimeoutException
                     || cause instanceof UnknownHostException);
+  }
+
+  /** Reports a body that ends early or is malformed as an outage. */
+  private final class Download extends FilterInputStream {
+    private final String name;
+
+    Download(String name, InputStream body) {
+      super(body);
+      this.name = name;
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] bytes = new byte[1];
+      return readNBytes(bytes, 0, 1) == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      try {
+        return super.read(bytes, offset, length);
+      } catch (IOException | SdkException | UncheckedIOException exception) {
+        throw new OutageException(formatPath(name) + ": " + exception.getMessage(), exception);
+      }
+    }
   }
 
   /** Sends a small file in one request, and a larger one in parts as it is written. */

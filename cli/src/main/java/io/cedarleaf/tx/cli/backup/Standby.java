@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
 import io.cedarleaf.tx.api.proto.ClockHistory;
+import io.cedarleaf.tx.api.proto.DateCorrection;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +180,7 @@ final class Standby {
         }
         return null;
       } catch (IOException exception) {
-        if (PromotionMarks.isDenied(exception)) {
+        if (archive.target().isWriteDenied(exception)) {
           printMessage(NO_MARK_MESSAGE + exception.getMessage());
           return null;
         }
@@ -389,12 +391,27 @@ final class Standby {
     return true;
   }
 
-  /** Only a full backup has the primary's retention settings. */
+  /** Only a full backup has the primary's retention settings. Also copies its clocks' lead. */
   private void copyRetention(long timestamp) throws IOException, InterruptedException {
     Long snapshot = archive.listContentFrom(timestamp).getSnapshots().floor(timestamp);
     if (snapshot != null && states.stream().allMatch(MaintenanceState::hasStandbyPosition)) {
-      createRestorer()
-          .sendToLoadedShards(createStart(timestamp, archive.readManifest(snapshot)), states);
+      RestoreRequest.Builder start = createStart(timestamp, archive.readManifest(snapshot));
+      // Only a shard at cluster version 2 has a loss_term, and accepts primary_correction.
+      if (states.stream().allMatch(MaintenanceState::hasLossTerm)) {
+        readLatestCorrection().ifPresent(start.getFollowBuilder()::setPrimaryCorrection);
+      }
+      createRestorer().sendToLoadedShards(start, states);
+    }
+  }
+
+  /** Only the reported lag depends on the result, so a damaged file does not end the follower. */
+  private Optional<DateCorrection> readLatestCorrection() throws IOException {
+    try {
+      return Optional.ofNullable(ArchiveDates.readHistory(archive.target()))
+          .flatMap(history -> history.getCorrectionsList().reversed().stream().findFirst());
+    } catch (CommandException exception) {
+      printMessage("Cannot read the primary's clock history: " + exception.getMessage());
+      return Optional.empty();
     }
   }
 

@@ -58,6 +58,12 @@ interface Target {
   /** Succeeds also if there is no such file. */
   void deleteFile(String name) throws IOException;
 
+  /**
+   * Returns whether this process may not write to the target, after a write has thrown failure. A
+   * full, absent or failing target denies nothing.
+   */
+  boolean isWriteDenied(IOException failure);
+
   /** Returns what {@link TargetOptions#openLocation} needs in another working directory. */
   default String formatLocation() {
     return toString();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
@@ -22,6 +23,7 @@ import io.cedarleaf.tx.api.proto.Change;
 import io.cedarleaf.tx.api.proto.ChangeBatch;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
+import io.cedarleaf.tx.api.proto.DateCorrection;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.FeedPage;
 import io.cedarleaf.tx.api.proto.FeedTransaction;
@@ -34,26 +36,34 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.RestoreFinish;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StandbyStart;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.cli.common.CommandException;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.RequestInterceptor;
+import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.maintenance.ChangeWindow;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystemException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +74,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -616,14 +627,7 @@ class ArchiveTest {
               .map(FeedTransaction::getOutcome)
               .forEach(outcomes::add);
           return next.apply(request)
-              .thenApply(
-                  response ->
-                      isVersion1.get() && response.hasMaintenanceState()
-                          ? response.toBuilder()
-                              .setMaintenanceState(
-                                  response.getMaintenanceState().toBuilder().clearLossTerm())
-                              .build()
-                          : response);
+              .thenApply(response -> isVersion1.get() ? removeLossTerm(response) : response);
         },
         connection -> {
           Standby standby = createStandby(connection);
@@ -656,6 +660,34 @@ class ArchiveTest {
           standby.promoteCluster(null);
           assertThat(outcomes).containsOnly(abort.setAbortTimestamp(157).clearAbortDelay().build());
         });
+  }
+
+  @Test
+  void standbyAtVersion1FollowsOnIfItPassesTheTimeOfAPromotion() throws Exception {
+    var isVersion1 = new AtomicBoolean();
+    runOnNewCluster(
+        (request, next) ->
+            next.apply(request)
+                .thenApply(response -> isVersion1.get() ? removeLossTerm(response) : response),
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          isVersion1.set(true);
+          passTimeDuringPromotion(connection, "Stopping");
+          List<MaintenanceState> states = connection.describeShards();
+
+          KnownBug.expectFailure(
+              "H155",
+              "promoting: true",
+              () -> assertThat(states).noneMatch(MaintenanceState::getPromoting));
+        });
+  }
+
+  private static Response removeLossTerm(Response response) {
+    return response.hasMaintenanceState()
+        ? response.toBuilder()
+            .setMaintenanceState(response.getMaintenanceState().toBuilder().clearLossTerm())
+            .build()
+        : response;
   }
 
   @Test
@@ -732,6 +764,71 @@ class ArchiveTest {
         });
   }
 
+  /** The archive is a ZIP file, because no file permission binds a test that runs as root. */
+  @Test
+  void promotionDoesNotWaitForAReadOnlyArchiveInAnyLanguage() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          Path zipFile = directory.resolve("archive.zip");
+          try (FileSystem zip = FileSystems.newFileSystem(zipFile, Map.of("create", true))) {
+            for (String name : archive.target().listFiles()) {
+              Path copy = zip.getPath("/archive", name);
+              Files.createDirectories(copy.resolveSibling("").toAbsolutePath());
+              Files.copy(path.resolve(name), copy);
+            }
+          }
+          var failure = new FileSystemException("mark", null, "Die Operation ist nicht erlaubt");
+          var errors = new StringWriter();
+          try (var zip = FileSystems.newFileSystem(zipFile, Map.of("accessMode", "readOnly"))) {
+            var target =
+                new InterceptedTarget(
+                    new DirectoryTarget(zip.getPath("/archive")),
+                    (operation, _) -> {
+                      if (operation.isWrite()) {
+                        assertThat(errors.toString()).doesNotContain("Cannot mark the archive yet");
+                        throw failure;
+                      }
+                    });
+            var standby =
+                new Standby(connection, Archive.openArchive(target), new PrintWriter(errors));
+
+            assertThat(standby.promoteCluster(null)).isEqualTo(105);
+          }
+
+          assertThat(errors.toString()).contains("nothing will fence the old primary");
+          assertThat(archive.target().isWriteDenied(failure)).isFalse();
+          assertThat(archive.target().resolveDirectory("absent").isWriteDenied(failure)).isFalse();
+        });
+  }
+
+  @Test
+  void fullDiskGetsAnEmptyMarkThatProvesNoTimestamp() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 105);
+    var fullDisk =
+        new InterceptedTarget.Interceptor() {
+          @Override
+          public void prepareOperation(InterceptedTarget.Operation operation, String name) {}
+
+          @Override
+          public void checkContent(String content) throws IOException {
+            if (!content.isEmpty()) {
+              throw new IOException("No space left on device");
+            }
+          }
+        };
+    var marks =
+        new PromotionMarks(Archive.openArchive(new InterceptedTarget(archive.target(), fullDisk)));
+
+    marks.writeMark("standby", /* isRehearsal= */ false, 105);
+
+    assertThat(marks.listTakeovers()).containsExactly("standby");
+    assertThat(marks.hasAllCommits("standby", 105)).isFalse();
+    marks.dismissTakeovers();
+    assertThat(marks.listTakeovers()).isEmpty();
+  }
+
   @Test
   @DetectsMutation(
       name = "standby-limit-mark",
@@ -787,6 +884,39 @@ class ArchiveTest {
           try (var point = RestorePoint.selectPoint(new DirectoryTarget(backup), null)) {
             assertThat(point.readExpiryDates().computeDate(version, put.getExpiresAt()))
                 .isBetween(date + hour + hour * 9 / 10, date + 2 * hour + hour / 10);
+          }
+        });
+  }
+
+  @Test
+  void metricsOfBackupAndStandbyGetTheLeadOfTheTimestamps() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          var state = MaintenanceState.newBuilder().setLifetimeTimestamp(105);
+          var correction =
+              DateCorrection.newBuilder().setTimestamp(102).setLeadInterval(50).build();
+          state.getClockHistoryBuilder().addCorrections(correction);
+          var dates = new ArchiveDates();
+          dates.recordHistory(archive.target(), state.build());
+          assertThat(dates.removeLead(Range.closed(0L, 192L))).isEqualTo(Range.closed(0L, 152L));
+
+          createStandby(connection).loadShards(directory);
+          writeChanges(105, 140);
+          ExecutorService executor = Executors.newSingleThreadExecutor();
+          try {
+            var _ =
+                executor.submit(
+                    () -> {
+                      createStandby(connection).followArchive(directory);
+                      return 0;
+                    });
+            Conditions.waitUntil(
+                Duration.ofMinutes(2),
+                () ->
+                    connection.describeShards().stream()
+                        .allMatch(shard -> shard.getPrimaryCorrection().equals(correction)));
+          } finally {
+            executor.shutdownNow();
           }
         });
   }
@@ -897,6 +1027,40 @@ class ArchiveTest {
             Range.closed(100L, 140L),
             Range.singleton(100L),
             Range.singleton(100L));
+  }
+
+  @Test
+  void failedFullBackupIsRepeatedSoonWhileNothingNewIsRestorable() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 110);
+    var view = new ArchiveView(_ -> {});
+    view.refreshContent(archive);
+    var nowSeconds = new AtomicLong();
+    List<Long> attemptSeconds = new ArrayList<>();
+    var scheduler =
+        new FullBackupScheduler(
+            view,
+            new ContinuousBackup.Schedule(Duration.ofSeconds(2), Duration.ZERO, Duration.ZERO),
+            () -> {
+              attemptSeconds.add(nowSeconds.get());
+              throw new CommandException("the pin has expired");
+            },
+            new Ticker() {
+              @Override
+              public long read() {
+                return TimeUnit.SECONDS.toNanos(nowSeconds.get());
+              }
+            },
+            new PrintWriter(Writer.nullWriter()));
+
+    for (; nowSeconds.get() <= 360; nowSeconds.incrementAndGet()) {
+      // From second 300 on, the copy of the feed continues after a gap.
+      long end = nowSeconds.get() < 300 ? 110 : 200;
+      view.setPosition(new ArchiveView.Position(archive, end, end));
+      scheduler.writeBackupIfDue();
+    }
+
+    assertThat(attemptSeconds).containsExactly(0L, 2L, 10L, 42L, 170L, 300L, 330L, 360L);
   }
 
   @Test

@@ -30,6 +30,9 @@ record InterceptedTarget(Target delegate, String prefix, Interceptor interceptor
   interface Interceptor {
     void prepareOperation(Operation operation, String name) throws IOException;
 
+    /** Precedes the operation WRITE_IF_ABSENT. */
+    default void checkContent(String content) throws IOException {}
+
     default <T> T runOperation(Operation operation, String name, Call<T> call) throws IOException {
       prepareOperation(operation, name);
       return call.runCall();
@@ -94,12 +97,18 @@ record InterceptedTarget(Target delegate, String prefix, Interceptor interceptor
 
   @Override
   public void writeFileIfAbsent(String name, String content) throws IOException {
+    interceptor.checkContent(content);
     runAction(Operation.WRITE_IF_ABSENT, name, () -> delegate.writeFileIfAbsent(name, content));
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
     runAction(Operation.DELETE, name, () -> delegate.deleteFile(name));
+  }
+
+  @Override
+  public boolean isWriteDenied(IOException failure) {
+    return delegate.isWriteDenied(failure);
   }
 
   @Override

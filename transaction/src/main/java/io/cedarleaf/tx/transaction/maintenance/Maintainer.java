@@ -182,6 +182,7 @@ public final class Maintainer {
 
   private static boolean needsVersion2(RestoreRequest request) {
     return request.hasResume()
+        || request.getFollow().hasPrimaryCorrection()
         || request.getPromotionEpoch() != 0
         || request.getFinish().getInheritedJumpsCount() > 0
         || request.getFinish().getMinTimestamp() != 0;

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.transaction.proto.ReplayCommand;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.timestamp.Lifetimes;
+import io.cedarleaf.tx.transaction.timestamp.TimestampDates;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -71,10 +72,10 @@ public final class MaintenanceTable {
 
   /** Returns the age of the standby's position at epochMicros, or 0 if this is no standby. */
   public long computeStandbyLagMillis(long epochMicros) {
-    long timestamp = state.getStandbyPosition().getCommitTimestamp();
-    return isStandby()
-        ? Math.max(1, (epochMicros - Timestamps.toEpochMicros(timestamp)) / 1000)
-        : 0;
+    long date =
+        TimestampDates.removeLead(
+            state.getPrimaryCorrection(), state.getStandbyPosition().getCommitTimestamp());
+    return isStandby() ? Math.max(1, (epochMicros - Timestamps.toEpochMicros(date)) / 1000) : 0;
   }
 
   /** Returns whether the changes from start to below end are the next that the shard may apply. */
@@ -231,6 +232,9 @@ public final class MaintenanceTable {
     }
     advanceOutcomeHorizon(start.getOutcomeHorizonMillis());
     setRetention(start.getRetentionSeconds(), observedTimestamp);
+    if (start.hasPrimaryCorrection()) {
+      state.setPrimaryCorrection(start.getPrimaryCorrection());
+    }
   }
 
   /** Like applyRestore. It ignores a delayed load, which would bring back replaced records. */

@@ -18,15 +18,30 @@ public final class TimestampDates {
   /** Returns timestamp minus its date. */
   public static long computeLead(ClockHistory history, long timestamp) {
     for (DateCorrection correction : history.getCorrectionsList().reversed()) {
-      long elapsedInterval = timestamp - correction.getTimestamp();
-      if (elapsedInterval >= 0) {
-        return reduceLead(
-            correction,
-            elapsedInterval / (LOSS_DIVISOR - 1),
-            elapsedInterval / (Timestamps.GAIN_DIVISOR + 1));
+      if (timestamp - correction.getTimestamp() >= 0) {
+        return computeLead(correction, timestamp);
       }
     }
     return 0;
+  }
+
+  private static long computeLead(DateCorrection correction, long timestamp) {
+    long elapsedInterval = timestamp - correction.getTimestamp();
+    return reduceLead(
+        correction,
+        elapsedInterval / (LOSS_DIVISOR - 1),
+        elapsedInterval / (Timestamps.GAIN_DIVISOR + 1));
+  }
+
+  /**
+   * Returns the date from which a metric counts the age of timestamp. It is never above timestamp,
+   * so that a wrong forward step of the clocks hides no age.
+   *
+   * @param correction the latest one, or the default instance
+   */
+  public static long removeLead(DateCorrection correction, long timestamp) {
+    long laterTimestamp = Math.max(timestamp, correction.getTimestamp());
+    return Math.min(timestamp, laterTimestamp - computeLead(correction, laterTimestamp));
   }
 
   /** Returns a correction that says that the commits up to date are unknown. */

@@ -11,3 +11,5 @@
 **Cost.** Clocks that were ahead and are corrected in several steps count as corrected by the first step only, so an export expires late by the rest. So does a restore, by at most the backup's age. A lagging cluster must restart before it imports values with a TTL.
 
 **Tests.** The case `WRONG_BACKWARD_STEP_AFTER_LAG` in `ClockJumpTest`, and `ImportClockTest#refusesTimeOfExpiryWhileTimestampsLag`.
+
+**Still open.** A copy that is made while most clocks are behind, before any correction, [expires its values early](../wrong-clocks.md#copies). `ClockJumpTest#restoredValueOutlivesSourceClocksThatAreStillBehind` is its expected failure.

@@ -18,3 +18,5 @@ Copying the period from other shards was rejected: in the tester's case, every s
 **What cannot be fixed.** A survivor that missed `standby fence` on all shards has the same disk as in a history without that command. Fencing after every loss would stop each recovered cluster, with or without a standby. So the operator must repeat the fence in that case. Once a standby has been promoted, the archive tells the two histories apart, and the continuous backup fences the cluster again ([W470](W470-two-primaries.md)).
 
 **Tests.** `DataLossTest#restoresNoWithdrawnRetentionPeriod` and `#adoptsTheFenceOfTheCluster` in the module `transaction`, with the mutants `loss-retention` and `loss-fence`.
+
+`DataLossTest#keepsAFenceThatOnlyLostReplicasHad` is the expected failure for the fence that only lost nodes had.

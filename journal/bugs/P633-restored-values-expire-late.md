@@ -11,3 +11,5 @@
 **Cost.** The new cluster's timestamps are as far ahead as the source's would be, also if the backup is older than that lead.
 
 **Test.** The cases `AHEAD_AT_START` of `ClockJumpTest.restoredValueExpiresAtItsDate`. They replace an expected failure whose backup had no history.
+
+**Still open.** A lead that [no jump explains](../wrong-clocks.md#copies) prolongs the lifetimes in a copy. `ClockJumpTest#exportedTimeOfExpiryIsADateAfterACorrectionInTwoSteps` is an expected failure for one such history.

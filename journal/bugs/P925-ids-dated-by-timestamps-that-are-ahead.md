@@ -11,4 +11,6 @@ Using the cluster's time only after a first `EXPIRED`, as the tester proposed, w
 
 **Left to try.** A reply could carry the timestamps' lead, which the node knows from the clock's history.
 
-**Test.** None. Until a reply has that field, its input equals that of `IdClockTest`, with the opposite expectation.
+That was not built before 0.9.0. It adds a field to every read and commit reply in two protocols, and both clients would have to withdraw a time that they learned before the correction. A client cannot fix it alone: its replies equal those of `IdClockTest`, which has the opposite expectation.
+
+**Test.** `LifetimeSimulationTest#clientWithARightClockDatesIdsByItWhileTimestampsAreAhead`, an expected failure with the Java client on a simulated cluster.

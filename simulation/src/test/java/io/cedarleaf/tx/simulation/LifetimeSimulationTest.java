@@ -12,12 +12,14 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -77,6 +79,26 @@ class LifetimeSimulationTest {
     cluster.runFor(Duration.ofSeconds(5));
     checkValues();
     assertThat(readKind(key)).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  void clientWithARightClockDatesIdsByItWhileTimestampsAreAhead() {
+    cluster = new SimulatedCluster(ClusterConfig.create(3, 1), 1);
+    cluster.waitUntilReady();
+    cluster.getNodes().forEach(node -> node.shiftClock(Duration.ofDays(365)));
+    restartCluster();
+    cluster.getNodes().forEach(node -> node.shiftClock(Duration.ofDays(-365)));
+    cluster.runFor(Duration.ofSeconds(10));
+    client = cluster.createClient();
+    assertThat(readKind(Steps.key("note", ""))).isEqualTo(RecordKind.ABSENT);
+    Duration lead =
+        Duration.ofMillis(client.generateId("note").getHigh() >>> 16).minus(getTrueTime());
+    assertThat(lead).isGreaterThan(TOLERANCE.negated());
+
+    KnownBug.expectFailure(
+        "P925",
+        "the lead of the ID",
+        () -> assertThat(lead).as("the lead of the ID").isLessThan(Duration.ofMinutes(1)));
   }
 
   private void injectFault() {

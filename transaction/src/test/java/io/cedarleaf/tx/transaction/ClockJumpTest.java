@@ -596,6 +596,40 @@ class ClockJumpTest extends Scenario {
   }
 
   @Test
+  void restoredValueOutlivesSourceClocksThatAreStillBehind() {
+    var source = new ClockJumpTest();
+    // The source's clocks stand still during a downtime of JUMP, which the destination's include.
+    source.restartOracle(Duration.ZERO);
+    source.cluster.advanceMillis(CONFIRMATION_MILLIS, LONG_TICK_NANOS);
+    source.commit(HOME, put(KEY, OLD, ANY, TTL));
+    runFault(ClockFault.NONE);
+    restoreValue(source.read(KEY), source.takeSnapshot(), source.fetchExpiryDates());
+    cluster.advanceMillis(10_000);
+    RecordKind kind = read(KEY).getKind();
+
+    KnownBug.expectFailure("L921", "ABSENT", () -> assertThat(kind).isEqualTo(RecordKind.VALUE));
+  }
+
+  @Test
+  void exportedTimeOfExpiryIsADateAfterACorrectionInTwoSteps() {
+    restartOracle(JUMP);
+    restartOracle(JUMP.dividedBy(-2));
+    restartOracle(JUMP.dividedBy(-2));
+    commit(HOME, put(KEY, OLD, ANY, TTL));
+    long expectedDate = getDate() + Timestamps.toInterval(TTL);
+    KeyRecord value = read(KEY);
+    long date =
+        fetchExpiryDates().computeDate(value.getVersion().getTimestamp(), value.getExpiresAt());
+    long tolerance = Timestamps.toInterval(Duration.ofMinutes(1));
+    assertThat(date).isGreaterThan(expectedDate - tolerance);
+
+    KnownBug.expectFailure(
+        "P633",
+        "the exported date",
+        () -> assertThat(date).as("the exported date").isLessThan(expectedDate + tolerance));
+  }
+
+  @Test
   void forwardStepDoesNotRaiseOutcomeHorizon() {
     setRetention(3_600);
     TransactionId id = createCurrentId(HOME_KEY);

@@ -14,11 +14,13 @@ import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.PageRequest;
 import io.cedarleaf.tx.api.proto.PinRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.UnresolvedTransaction;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -241,6 +243,19 @@ class DataLossTest extends Scenario {
     cluster.publishLoss(HOME);
 
     assertThat(startRead(HOME_KEY).awaitResponse().getRefusal().getMessage()).contains("fenced");
+  }
+
+  @Test
+  void keepsAFenceThatOnlyLostReplicasHad() {
+    home.detachFollowers();
+    runMaintenance(HOME, MaintenanceRequest.newBuilder().setRaiseFenceEpoch(1));
+    assertThat(home.getLeader().getStatus().getFenced()).isTrue();
+    home.recoverWithLoss(DataLoss.newBuilder());
+    cluster.publishLoss(HOME);
+    Response response = startRead(HOME_KEY).awaitResponse();
+
+    KnownBug.expectFailure(
+        "P407", "read_result", () -> assertThat(response.toString()).contains("fenced"));
   }
 
   @Test

@@ -747,7 +747,8 @@ class ArchiveTest {
         new InterceptedTarget(
             archive.target(),
             (operation, _) -> {
-              if (operation.isWrite() && attemptCount.incrementAndGet() <= 2) {
+              // Two attempts fail, each with and without the mark's content.
+              if (operation.isWrite() && attemptCount.incrementAndGet() <= 4) {
                 writeChanges(105, 140);
                 throw new IOException("an injected error");
               }

@@ -80,6 +80,33 @@ test("a feed's consumer asks for smaller pages until one arrives in time", async
   assert.equal(await Promise.race([position, sleep(60_000, "pending", { ref: false })]), "next");
 });
 
+test("a feed's consumer reads on while its acknowledgment has no reply", async (context) => {
+  const endpoints = await startNode(context, (request, response) => {
+    request.resume();
+    response.end(JSON.stringify({ position: "next", resolved_timestamp: "1", transactions: [] }));
+  });
+  const pendingReplies: ((response: Response) => void)[] = [];
+  const { feeds } = new CedartxClient({
+    endpoints,
+    timeoutMillis: 600_000,
+    fetch: (url, request) =>
+      (url as string).includes("/acknowledge")
+        ? new Promise((resolve) => pendingReplies.push(resolve))
+        : fetch(url, request),
+  });
+  context.after(() => {
+    const headers = { "cedartx-cluster-id": "test" };
+    for (const resolve of pendingReplies) resolve(new Response('{"feeds": [{}]}', { headers }));
+  });
+  const pages = feeds.consume("feed");
+  await pages.next();
+
+  const position = pages.next().then(({ value }) => value.position);
+
+  assert.equal(await Promise.race([position, sleep(60_000, "pending", { ref: false })]), "next");
+  await waitUntil("an acknowledgment has been sent", () => pendingReplies.length > 0);
+});
+
 test("a commit of 8 MiB that takes 5 s to arrive is sent once", async (context) => {
   let sendCount = 0;
   const endpoints = await startNode(context, (request, response) => {

@@ -12,6 +12,7 @@ import type { Feed, FeedOptions, FeedPage, FeedReadOptions } from "./feed-types.
 import { normalizeOptions } from "./options.js";
 
 const ACKNOWLEDGMENT_INTERVAL_MILLIS = 5000;
+const MAX_ACKNOWLEDGMENT_WAIT_MILLIS = 1000;
 /** The refusals that hold for every send of a request. */
 const FINAL_CODES = ["INVALID_ARGUMENT", "LIMIT_EXCEEDED", "FEED_NOT_FOUND", "FEED_EXPIRED"];
 /** Ends the refusal of a deletion that a concurrent creation has superseded. */
@@ -93,10 +94,13 @@ export class FeedClient {
           acknowledgment = this.acknowledge(name, position).finally(() => {
             nextAcknowledgmentMillis = performance.now() + ACKNOWLEDGMENT_INTERVAL_MILLIS;
           });
-          acknowledgment.catch(() => undefined);
+          const ended = acknowledgment.catch(() => undefined);
+          // An acknowledgment needs every shard, so a page waits for it only briefly.
+          if (!prefetcher.isBusy())
+            await Promise.race([ended, sleep(MAX_ACKNOWLEDGMENT_WAIT_MILLIS, 0, { ref: false })]);
         }
-        // The pages of a busy feed do not wait for this round, so a later call reports its failure.
-        if (nextAcknowledgmentMillis !== Infinity || !prefetcher.isBusy())
+        // A later call reports the failure of an acknowledgment that is still outstanding.
+        if (nextAcknowledgmentMillis !== Infinity)
           await acknowledgment?.finally(() => (acknowledgment = undefined));
         return prefetcher.readPage();
       });

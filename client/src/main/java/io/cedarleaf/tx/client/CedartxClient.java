@@ -62,7 +62,7 @@ public final class CedartxClient implements AutoCloseable {
 
   /** Creates a gRPC client with default options from "HOST:PORT,...". It connects on first use. */
   public static CedartxClient connect(String endpoints) {
-    return connect(ClientOptions.create(Splitter.on(',').trimResults().splitToList(endpoints)));
+    return connect(ClientOptions.create(Splitter.on(',').splitToList(endpoints)));
   }
 
   /** Creates a gRPC client. It connects on first use. */

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.client;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.cedarleaf.tx.api.Limits;
 import java.time.Duration;
@@ -36,7 +37,7 @@ public record ClientOptions(
   private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(100);
 
   public ClientOptions {
-    endpoints = List.copyOf(endpoints);
+    endpoints = List.copyOf(Lists.transform(endpoints, String::strip));
     Preconditions.checkArgument(!endpoints.isEmpty(), "endpoints must not be empty");
     for (String endpoint : endpoints) {
       Preconditions.checkArgument(

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedClient {
   private static final int MAX_DELETION_ATTEMPT_COUNT = 20;
   private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = 5_000_000_000L;
+  private static final long MAX_ACKNOWLEDGMENT_WAIT_NANOS = 1_000_000_000L;
 
   /** What a reader may have in flight or buffered. Its pages are about half full. */
   private static final long READER_BUFFER_BYTES =
@@ -182,7 +183,10 @@ public final class FeedClient {
               });
     }
 
-    /** The pages of a busy feed do not wait for this round, so a later call reports its failure. */
+    /**
+     * An acknowledgment needs every shard, so a page waits for it only briefly, and that of a busy
+     * feed not at all. A later call reports its failure.
+     */
     private CompletableFuture<?> acknowledgeIfDue() {
       if (acknowledges
           && acknowledgment == null
@@ -193,9 +197,25 @@ public final class FeedClient {
                 .whenComplete(
                     (feed, failure) ->
                         nextAcknowledgmentNanos = getNowNanos() + ACKNOWLEDGMENT_INTERVAL_NANOS);
+        if (!isBusy) {
+          return waitBriefly(acknowledgment).thenCompose(ended -> takeAcknowledgment());
+        }
       }
+      return takeAcknowledgment();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // takeAcknowledgment reports the failure.
+    private CompletableFuture<Boolean> waitBriefly(CompletableFuture<?> future) {
+      var ended = new CompletableFuture<Boolean>();
+      client.getScheduler().schedule(MAX_ACKNOWLEDGMENT_WAIT_NANOS, () -> ended.complete(false));
+      future.whenComplete((result, failure) -> ended.complete(true));
+      return ended;
+    }
+
+    /** Returns the latest acknowledgment if it is done, and otherwise a completed future. */
+    private CompletableFuture<?> takeAcknowledgment() {
       CompletableFuture<?> latest = acknowledgment;
-      if (latest == null || (isBusy && !latest.isDone())) {
+      if (latest == null || !latest.isDone()) {
         return CompletableFuture.completedFuture(false);
       }
       acknowledgment = null;

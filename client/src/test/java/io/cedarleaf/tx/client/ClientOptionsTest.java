@@ -2,6 +2,8 @@ package io.cedarleaf.tx.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -16,5 +18,11 @@ class ClientOptionsTest {
   @CsvSource({"128, 48", "384, 96", "1024, 256", "65536, 256"})
   void limitsOutstandingBytesByTheHeap(long heapMib, long expectedMib) {
     assertThat(ClientOptions.computeByteLimit(heapMib << 20)).isEqualTo(expectedMib << 20);
+  }
+
+  @Test
+  void ignoresSpacesAroundEndpoints() {
+    assertThat(ClientOptions.create(List.of("n:0", " n:1 ")).endpoints())
+        .containsExactly("n:0", "n:1");
   }
 }

@@ -85,6 +85,24 @@ class FeedReaderTest {
     assertThat(page).isDone();
   }
 
+  @Test
+  void readsOnWhileAnAcknowledgmentHasNoReply() {
+    var page = FeedPage.newBuilder().setPosition("next").setCaughtUp(true);
+    cluster.handler =
+        request -> request.hasReadFeed() ? Response.newBuilder().setFeedPage(page).build() : null;
+    var request = ReadFeedRequest.newBuilder().setName("feed").setPosition("stored");
+    FeedClient.FeedReader reader =
+        client.getFeeds().openReader(request.build(), /* acknowledges= */ true);
+
+    for (int count = 0; count < 20; count++) {
+      CompletableFuture<FeedPage> result = reader.readPage();
+      cluster.advanceMillis(1_500);
+      assertThat(result).isDone();
+    }
+
+    assertThat(cluster.sends).anyMatch(send -> send.request().hasAcknowledgeFeed());
+  }
+
   private FeedClient.FeedReader openReader(int requestedBytes) {
     var request = ReadFeedRequest.newBuilder().setName("feed").setSizeBytes(requestedBytes);
     return client.getFeeds().openReader(request.build(), /* acknowledges= */ false);

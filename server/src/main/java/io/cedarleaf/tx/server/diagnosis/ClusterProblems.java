@@ -24,6 +24,10 @@ public final class ClusterProblems {
   private static final String DATA_LOSS_REMEDY =
       "restore a backup, or run 'cedartx cluster recover --accept-data-loss'.";
 
+  private static final String LOST_NODES_REMEDY =
+      "restore a backup, or run 'cedartx cluster recover --accept-data-loss --lost-nodes ID,...'"
+          + " with all nodes that are gone.";
+
   private static final String PARTITION_DESCRIPTION =
       "answers on its client port, but exchanges no messages with leaders on other nodes. Check"
           + " the network and the firewalls of its peer address. Stop no other node meanwhile.";
@@ -333,14 +337,16 @@ public final class ClusterProblems {
 
   private static String explainStall(
       GroupSummary group, GroupSummary metadata, Map<Integer, NodeStatus> statuses) {
-    List<Integer> down = group.downNodeIds();
-    if (!down.isEmpty() && statuses.keySet().containsAll(down)) {
-      return "Nodes %s are starting.".formatted(down);
-    }
-    if (group.lacksMajority()) {
+    List<Integer> startingIds = group.downNodeIds().stream().filter(statuses::containsKey).toList();
+    List<Integer> down =
+        group.downNodeIds().stream().filter(id -> !statuses.containsKey(id)).toList();
+    if (2 * down.size() >= group.nodeIds().size()) {
       return ("A majority of the replicas is down. Restart nodes %s. If they are gone for good, "
-              + DATA_LOSS_REMEDY)
+              + LOST_NODES_REMEDY)
           .formatted(down);
+    }
+    if (!startingIds.isEmpty()) {
+      return "Nodes %s are starting.".formatted(startingIds);
     }
     List<Integer> damaged = group.damagedNodeIds();
     if (!damaged.isEmpty() && down.isEmpty() && hasLostValues(group, statuses)) {
@@ -350,7 +356,7 @@ public final class ClusterProblems {
     }
     if (!damaged.isEmpty() && !down.isEmpty()) {
       return ("The replicas on nodes %s have lost data or are damaged. Restart nodes %s. If they are gone for good, "
-              + DATA_LOSS_REMEDY)
+              + LOST_NODES_REMEDY)
           .formatted(damaged, down);
     }
     if (2 * damaged.size() > group.nodeIds().size()) {
@@ -385,7 +391,7 @@ public final class ClusterProblems {
     return ("Nodes %s restarted, and cannot verify that their disks are current while nodes %s are"
             + " down. Restart nodes %s. If they are gone for good, run %s. If that does not help,"
             + " they may hold commits that no other node has: "
-            + DATA_LOSS_REMEDY)
+            + LOST_NODES_REMEDY)
         .formatted(group.recoveringNodeIds(), missingIds, missingIds, command);
   }
 

@@ -22,7 +22,8 @@ class DeadNodeAdviceTest {
 
     assertThat(getProblems(3))
         .doesNotContain("node decommission")
-        .contains("Restart nodes [1, 2]. If they are gone for good, restore a backup, or run");
+        .contains("Restart nodes [1, 2]. If they are gone for good, restore a backup, or run")
+        .contains("--lost-nodes");
   }
 
   @Test
@@ -52,6 +53,16 @@ class DeadNodeAdviceTest {
     assertThat(getProblems(3))
         .contains("Nodes [1, 2] are starting.")
         .doesNotContain("Restart", "firewall", "accept-data-loss");
+  }
+
+  @Test
+  void advisesNoRecoveryWhileAStartingNodeCompletesTheMajority() {
+    addReplicaNode(0, NO_LEADER);
+    addNodeWithoutReplicas(1);
+
+    assertThat(getProblems(3))
+        .contains("Nodes [1] are starting.")
+        .doesNotContain("Restart nodes [1", "accept-data-loss");
   }
 
   private void addReplicaNode(int nodeId, int leaderId) {

@@ -106,7 +106,7 @@ final class WriterQueues {
   }
 
   private static boolean isClaimedBy(KeyState key, Claim claim) {
-    return key.getUses().stream().anyMatch(use -> use.claim == claim);
+    return key.getUses().stream().anyMatch(use -> use.claim.equals(claim));
   }
 
   private static boolean isBlindWrite(KeySteps steps) {

@@ -46,6 +46,7 @@ import io.cedarleaf.tx.server.loop.replica.IntentMemory;
 import io.cedarleaf.tx.server.loop.replica.RaftComponent;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.loop.replica.ReplicaScheduler;
+import io.cedarleaf.tx.server.loop.replica.RowConfirmationComponent;
 import io.cedarleaf.tx.server.loop.replica.TransferUrgency;
 import io.cedarleaf.tx.server.loop.snapshot.ReplicaExporter;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
@@ -220,6 +221,7 @@ public final class NodeLoop implements AutoCloseable {
             health,
             compactor,
             comparator,
+            new RowConfirmationComponent(replicasByGroup),
             balancer,
             snapshotSender,
             snapshotReceiver,

@@ -11,7 +11,6 @@ import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.LossHistoryMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
-import io.cedarleaf.tx.server.proto.RowConfirmation;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.util.function.Predicate;
@@ -53,7 +52,6 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
       case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);
       case HEALTH_PROBE -> ProtoBuffers.parseMessage(HealthProbe.parser(), body);
       case COMPARISON -> ProtoBuffers.parseMessage(ComparisonMessage.parser(), body);
-      case ROW_CONFIRMATION -> ProtoBuffers.parseMessage(RowConfirmation.parser(), body);
       case CHUNK -> ChunkHeader.readHeader(body);
       case LINK -> ProtoBuffers.parseMessage(LinkMessage.parser(), body);
       case LOSS_HISTORY -> ProtoBuffers.parseMessage(LossHistoryMessage.parser(), body);

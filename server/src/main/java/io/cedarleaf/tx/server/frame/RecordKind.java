@@ -18,7 +18,6 @@ public enum RecordKind {
   LINK,
   CHUNK,
   LOSS_HISTORY,
-  ROW_CONFIRMATION,
 
   /** Any kind that a later cluster version has added. It must remain the last constant. */
   UNKNOWN;

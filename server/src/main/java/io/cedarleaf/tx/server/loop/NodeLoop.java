@@ -46,7 +46,6 @@ import io.cedarleaf.tx.server.loop.replica.IntentMemory;
 import io.cedarleaf.tx.server.loop.replica.RaftComponent;
 import io.cedarleaf.tx.server.loop.replica.ReplicaDriver;
 import io.cedarleaf.tx.server.loop.replica.ReplicaScheduler;
-import io.cedarleaf.tx.server.loop.replica.RowConfirmationComponent;
 import io.cedarleaf.tx.server.loop.replica.TransferUrgency;
 import io.cedarleaf.tx.server.loop.snapshot.ReplicaExporter;
 import io.cedarleaf.tx.server.loop.snapshot.SnapshotReceiver;
@@ -221,7 +220,6 @@ public final class NodeLoop implements AutoCloseable {
             health,
             compactor,
             comparator,
-            new RowConfirmationComponent(replicasByGroup),
             balancer,
             snapshotSender,
             snapshotReceiver,

@@ -11,7 +11,6 @@ import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TraceStage;
-import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.runtime.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
@@ -291,10 +290,6 @@ final class Commit implements Validation.Listener, Proposer, TimestampWaiter {
         KeyState key = validator.keys.getKey(step.getKey());
         validator.keys.retainKey(key);
         validator.keys.prefetchHead(key);
-        if (step.getConditionKind() != Version.KindCase.KIND_NOT_SET
-            && step.getConditionKind() != Version.KindCase.ANY) {
-          validator.keys.confirmHead(key, () -> {});
-        }
         homeKeys.add(key);
       }
     }

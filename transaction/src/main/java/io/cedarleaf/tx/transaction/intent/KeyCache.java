@@ -10,7 +10,6 @@ import io.cedarleaf.tx.storage.key.KeyRange;
 import io.cedarleaf.tx.storage.shard.ShardStore.Head;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.RowQuery;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayDeque;
@@ -251,54 +250,6 @@ public final class KeyCache {
           state.loadCallbacks = null;
           releaseKey(state);
         });
-  }
-
-  /**
-   * Starts to have the key's head confirmed by a follower. Returns false if it needs no further
-   * confirmation. Otherwise calls back, in a later task, once it is loaded and confirmed.
-   */
-  public boolean confirmHead(KeyState state, Runnable callback) {
-    if (state.isConfirmed
-        || RowQuery.SCOPE == RowQuery.Scope.NONE
-        || !leadership.log.canConfirmRows()
-        || (state.loaded && !RowQuery.SCOPE.includesKind(state.kind))) {
-      return false;
-    }
-    if (state.confirmationCallbacks != null) {
-      state.confirmationCallbacks.add(callback);
-      return true;
-    }
-    state.confirmationCallbacks = new ArrayList<>(List.of(callback));
-    retainKey(state);
-    if (state.loaded) {
-      queryHead(state);
-    } else {
-      loadHead(state, () -> queryHead(state));
-    }
-    return true;
-  }
-
-  private void queryHead(KeyState state) {
-    if (!RowQuery.SCOPE.includesKind(state.kind)) {
-      finishConfirmation(state);
-      return;
-    }
-    long writeCount = state.writeCount;
-    leadership.confirmRows(
-        List.of(state.key.decodeKey()),
-        /* snapshot= */ 0,
-        List.of(RowQuery.computeDigest(state.kind, state.version, /* total= */ 0)),
-        () -> true,
-        // The head then comes from that write, and no longer from the store.
-        () -> state.writeCount != writeCount,
-        () -> finishConfirmation(state));
-  }
-
-  private void finishConfirmation(KeyState state) {
-    state.isConfirmed = true;
-    requireNonNull(state.confirmationCallbacks).forEach(leadership.context::deferTask);
-    state.confirmationCallbacks = null;
-    releaseKey(state);
   }
 
   /** Calls back, in a later task, once the key is loaded. It must not be loaded now. */

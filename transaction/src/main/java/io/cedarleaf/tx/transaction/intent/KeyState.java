@@ -51,12 +51,6 @@ public final class KeyState {
   /** Waits for the load in progress, if there is one. */
   @Nullable List<Runnable> loadCallbacks;
 
-  /** A follower has confirmed the loaded kind and version, or they need no confirmation. */
-  boolean isConfirmed;
-
-  /** Waits for the confirmation in progress, if there is one. */
-  @Nullable List<Runnable> confirmationCallbacks;
-
   /** The uses, validations, reads and loads that refer to this object. */
   int referenceCount;
 
@@ -110,7 +104,6 @@ public final class KeyState {
       hasUsedCounter = false;
     }
     loaded = false;
-    isConfirmed = false;
     readTimestamp = 0;
     isQueuedForEviction = false;
   }

@@ -360,13 +360,7 @@ public final class Validation implements Waiter {
 
   private void addKeyStep(StepReader step) {
     KeySteps steps = loadKey(validator.keys.getKey(step.getKey()));
-    boolean hadCondition = steps.hasCondition();
     steps.addStep(step);
-    if (!hadCondition
-        && steps.hasCondition()
-        && validator.keys.confirmHead(steps.key, this::finishLoad)) {
-      pendingLoadCount++;
-    }
     if (rangeDeletions != null) {
       // mutation range-deletion-after-step: delete statement
       rangeDeletions.markUndeleted(steps);

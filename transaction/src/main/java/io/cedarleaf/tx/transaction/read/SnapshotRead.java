@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.transaction.read;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
@@ -14,7 +13,6 @@ import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ResultPacer;
-import io.cedarleaf.tx.transaction.runtime.RowQuery;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.timestamp.TimestampWaiter;
@@ -268,9 +266,7 @@ abstract class SnapshotRead implements TimestampWaiter {
 
   /** Sends the serialized ReadResult at the start of buffer. */
   final void sendResult(DirectBuffer buffer, int length) {
-    if (RowQuery.SCOPE != RowQuery.Scope.NONE && leadership.log.canConfirmRows()) {
-      sendResult(ProtoBuffers.parseMessage(ReadResult.parser(), buffer, 0, length));
-    } else if (!refuseExpiredSnapshot()) {
+    if (!refuseExpiredSnapshot()) {
       responder
           .reserveReply(MessageType.READ_RESULT, length)
           .putBytes(TransactionMessage.BODY_OFFSET, buffer, 0, length);
@@ -278,24 +274,6 @@ abstract class SnapshotRead implements TimestampWaiter {
   }
 
   final void sendResult(ReadResult result) {
-    List<KeyRecord> records =
-        result.getRecordsList().stream()
-            .filter(record -> RowQuery.SCOPE.includesKind(record.getKind()))
-            .toList();
-    if (records.isEmpty() || !leadership.log.canConfirmRows()) {
-      sendConfirmedResult(result);
-    } else if (!refuseExpiredSnapshot()) {
-      leadership.confirmRows(
-          records.stream().map(KeyRecord::getKey).toList(),
-          snapshot,
-          records.stream().map(RowQuery::computeDigest).toList(),
-          () -> leadership.isActiveBefore(deadlineNanos),
-          () -> snapshot < leadership.state.getHorizon(),
-          () -> sendConfirmedResult(result));
-    }
-  }
-
-  private void sendConfirmedResult(ReadResult result) {
     if (!refuseExpiredSnapshot()) {
       ProtoBuffers.writeMessage(
           result,

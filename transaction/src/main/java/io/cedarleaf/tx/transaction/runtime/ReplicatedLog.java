@@ -86,19 +86,6 @@ public interface ReplicatedLog {
    */
   void confirmLeadership(Runnable callback);
 
-  /** Returns whether this leader has a follower that answers {@link #confirmRows}. */
-  default boolean canConfirmRows() {
-    return false;
-  }
-
-  /**
-   * Runs the callback of query, in a later task, once a follower that has applied as much as this
-   * leader has the same digests. Drops query if leadership ends first.
-   */
-  default void confirmRows(RowQuery query) {
-    throw new UnsupportedOperationException("canConfirmRows is false");
-  }
-
   /**
    * Asks for a call of {@link GroupStateMachine#takeProposal} at the end of this loop turn, or as
    * soon as a leadership transfer or backpressure allows it.

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.ValueEnvelope;
 import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -20,7 +19,6 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ProtocolContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
-import io.cedarleaf.tx.transaction.runtime.RowQuery;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.timestamp.TimestampClient;
@@ -28,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -125,25 +122,6 @@ public final class Leadership {
         context.runDeferredTasks();
       }
     };
-  }
-
-  /** See {@link ReplicatedLog#confirmRows}. */
-  public void confirmRows(
-      List<Key> keys,
-      long snapshot,
-      List<Long> digests,
-      BooleanSupplier isAwaited,
-      BooleanSupplier isOutdated,
-      Runnable callback) {
-    Consumer<Runnable> runner = guardCallback(Runnable::run);
-    log.confirmRows(
-        new RowQuery(
-            keys,
-            snapshot,
-            digests,
-            () -> active && isAwaited.getAsBoolean(),
-            isOutdated,
-            () -> runner.accept(callback)));
   }
 
   public void confirmLeadership(Runnable callback) {

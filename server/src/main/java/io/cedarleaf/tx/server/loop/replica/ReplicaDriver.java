@@ -3,7 +3,6 @@ package io.cedarleaf.tx.server.loop.replica;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
@@ -27,7 +26,6 @@ import io.cedarleaf.tx.storage.mvcc.ReplicaStore;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
-import io.cedarleaf.tx.transaction.runtime.RowQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -82,7 +80,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   private final IntentMemory.Account intentAccount;
   private final ReplicaHealth health;
   private final ValueSalvager salvager;
-  private final RowConfirmer rowConfirmer;
   private final LeaderChangeTracker leaderChanges;
 
   private long leadingTerm = NOT_LEADING;
@@ -151,7 +148,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
             host.getFrameBatcher(),
             store.getLostValues(),
             new ValueFinder(this, disk.getLog()));
-    rowConfirmer = new RowConfirmer(this, context, host.getFrameBatcher());
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
     proposalVerifier = stateMachine::verifyProposal;
@@ -448,7 +444,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   boolean advanceReplica(long backlogDeadlineNanos) {
     boolean completed = applyEntries(backlogDeadlineNanos);
     confirmations.runConfirmedCallbacks();
-    rowConfirmer.answerRequests();
     return completed;
   }
 
@@ -611,20 +606,6 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
       confirmations.addCallback(callback);
       markDirty();
     }
-  }
-
-  public RowConfirmer getRowConfirmer() {
-    return rowConfirmer;
-  }
-
-  @Override
-  public boolean canConfirmRows() {
-    return getGroupVersion() >= ClusterVersionNumbers.VERSION_2 && getVoterIds().size() > 1;
-  }
-
-  @Override
-  public void confirmRows(RowQuery query) {
-    rowConfirmer.startQuery(query);
   }
 
   @Override

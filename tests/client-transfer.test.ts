@@ -83,7 +83,8 @@ test("a feed's consumer asks for smaller pages until one arrives in time", async
 test("a feed's consumer reads on while its acknowledgment has no reply", async (context) => {
   const endpoints = await startNode(context, (request, response) => {
     request.resume();
-    response.end(JSON.stringify({ position: "next", resolved_timestamp: "1", transactions: [] }));
+    const page = { position: "next", resolved_timestamp: "1", records: [], transactions: [] };
+    response.end(JSON.stringify(page));
   });
   const pendingReplies: ((response: Response) => void)[] = [];
   const { feeds } = new CedartxClient({

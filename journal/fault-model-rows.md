@@ -25,10 +25,10 @@ The rows are numbered as in release 0.8.0. A, B and C are the three nodes of a g
 | Variant | The cluster must serve | It loses commits |
 |---|---|---|
 | Whole machines are rolled back in place, or on a platform without hardware addresses, as in a container | All three lose power at t, and restart | C loses power at t. A and B commit, and restart from snapshots of t that include their outside counters |
-| A copy is under 250 ms older than a kill | All three are killed at t, and restart | C is killed at t, when the directories of A and B are copied. A and B commit and are killed before their next increment, and start from the copies |
+| A copy is under 250 ms older than a power cut | All three lose power at t, and restart | C loses power at t, when the directories of A and B are copied. A and B commit and lose power before their next increment, and start from the copies |
 | Every member is on a new machine, or empty | All three stop at t, and their disks move to new machines | C stops at t. A and B commit. Their copies from t and C's disk start on new machines |
 
-The second could be closed by a synced write of the outside counter before each acknowledgment. That doubles the syncs of every commit, and puts a second volume on its path; it was not built.
+After a kill, [an unsynced record of the log's end](outside-log-ends.md) separates the second pair. For a power cut, it could be closed by a synced write of the outside counter before each acknowledgment. That doubles the syncs of every commit, and puts a second volume on its path; it was not built.
 The third could be closed by a demand for `trust-disks` after every move of a whole cluster. Containers without a lasting counter would then need an operator after each power cut. Both are choices, whereas no evidence exists in the first.
 
 ## Row 2: automatic trust
@@ -56,7 +56,7 @@ Only the hypervisor can separate them.
 | The generation counter of the VMClock device | Chosen. It is a page of memory, so each loop compares it before every frame, and the node halts at a change. Its restart is an ordinary one, which a group tolerates |
 | Halt after every long pause | Rejected. The guest's clocks can resume from the snapshot too, and every real pause would become a restart |
 
-The cost is one load per frame. The row stays wherever `/dev/vmclock0` is absent or unreadable, which includes the packaged systemd unit without the [two lines](../docs/deployment.md#virtual-machines) that expose it.
+The cost is one load per frame. The row stays wherever `/dev/vmclock0` is absent or [unreadable](../docs/deployment.md#virtual-machines). The packaged systemd unit now permits it, which only `systemd-analyze` has checked.
 No real device was available. `VmGenerationTest` uses a file, with the offsets of Linux's `vmclock-abi.h`. With such a file, a real node of three halted at the change, and the other two kept serving.
 
 ## Row 4: a rollback after a recovery

@@ -21,9 +21,6 @@ class OverloadTest extends ScriptedTest {
   private final List<Phase> phases = new ArrayList<>();
 
   @Test
-  @DetectsMutation(
-      name = "flow-credits-of-backlog",
-      rule = "Requests that have waited get more credits, so a backlog lowers no throughput.")
   void keepsItsGoodputAtThreeTimesItsCapacityAndRecovers() {
     MeteredLoad load = startLoad();
     cluster.runFor(Duration.ofSeconds(30));
@@ -135,6 +132,9 @@ class OverloadTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "flow-credits-of-backlog",
+      rule = "Requests that have waited get more credits, so a backlog lowers no throughput.")
   void clearsTheBacklogOfAPowerCutOnColdNodes() {
     MeteredLoad load = startLoad();
     cluster.getNodes().forEach(SimulatedNode::cutPower);

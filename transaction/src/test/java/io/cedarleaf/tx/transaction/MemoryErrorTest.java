@@ -17,10 +17,13 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.StepWriter;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -185,6 +188,51 @@ class MemoryErrorTest extends Scenario {
             read(KEY);
           }
         });
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "transaction-delta-checksum",
+      rule = "An altered delta does not reach a leader's total.")
+  void stopsBeforeAnAlteredDeltaIsAdded() throws ReflectiveOperationException {
+    Filter resolutions = holdResolutions(PARTICIPANT);
+    commit(HOME, add(KEY, 4));
+
+    alterField(participant.getLeader().stateMachine, KeyUse.class, "delta");
+
+    assertStops(
+        "an intent's delta",
+        () -> {
+          resolutions.release();
+          assertDrained();
+        });
+  }
+
+  @ParameterizedTest(name = "isRead={0}")
+  @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "transaction-floor-checksum",
+      rule = "An altered floor is neither used nor raised.")
+  void stopsBeforeAnAlteredFloorIsUsed(boolean isRead) throws ReflectiveOperationException {
+    read(KEY);
+
+    alterField(participant.getLeader().stateMachine, Leadership.class, "floor");
+
+    assertStops("a leader's floor", isRead ? () -> read(KEY) : () -> commit(HOME, PUT));
+  }
+
+  /**
+   * Flips a bit in the long field fieldName of each instance of type that is reachable from root.
+   */
+  private static void alterField(Object root, Class<?> type, String fieldName)
+      throws ReflectiveOperationException {
+    Field field = type.getDeclaredField(fieldName);
+    field.setAccessible(true);
+    List<?> instances = listArrays(root, type);
+    assertThat(instances).isNotEmpty();
+    for (Object instance : instances) {
+      field.setLong(instance, field.getLong(instance) ^ 1);
+    }
   }
 
   private static void assertStops(String contentName, Runnable action) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.mvcc;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Verify.verify;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import com.google.protobuf.ByteString;
@@ -17,9 +18,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class FinalRecordFilter {
   private static final int SLOT_BITS = 10;
+  private static final int SLOT_COUNT = 1 << SLOT_BITS;
+  private static final int ENCODED_BYTES = SLOT_COUNT * Long.BYTES;
 
-  /** In their stored form. */
-  private final UnsafeBuffer highestIds = new UnsafeBuffer(new byte[Long.BYTES << SLOT_BITS]);
+  /**
+   * Each slot twice, in adjacent elements. A memory error that lowered a slot would hide final
+   * records, so a retried commit would apply twice, and each checkpoint would store that slot.
+   */
+  private final long[] highestIds = new long[2 * SLOT_COUNT];
 
   void addId(long idHigh, long idLow) {
     if (hasCreationTime(idHigh)) {
@@ -33,13 +39,17 @@ final class FinalRecordFilter {
 
   /** Adds the metadata row of key to batch. */
   void writeSlots(byte[] key, WriteBatch batch) {
-    batch.addPut(Table.METADATA, key, key.length, highestIds, 0, highestIds.capacity());
+    var encoded = new UnsafeBuffer(new byte[ENCODED_BYTES]);
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      encoded.putLong(slot * Long.BYTES, getHighestId(slot), BIG_ENDIAN);
+    }
+    batch.addPut(Table.METADATA, key, key.length, encoded, 0, ENCODED_BYTES);
   }
 
   /** Adds the IDs of the filter that writeSlots wrote. */
   void mergeSlots(ByteString encoded) {
     checkArgument(
-        encoded.size() == highestIds.capacity(),
+        encoded.size() == ENCODED_BYTES,
         "final record filter has an invalid size of %s bytes",
         encoded.size());
     LongBuffer slots = encoded.asReadOnlyByteBuffer().asLongBuffer();
@@ -49,11 +59,19 @@ final class FinalRecordFilter {
   }
 
   private void raiseSlot(int slot, long high) {
-    highestIds.putLong(slot * Long.BYTES, Math.max(getHighestId(slot), high), BIG_ENDIAN);
+    long highestId = Math.max(getHighestId(slot), high);
+    highestIds[2 * slot] = highestId;
+    highestIds[2 * slot + 1] = highestId;
   }
 
   private long getHighestId(int slot) {
-    return highestIds.getLong(slot * Long.BYTES, BIG_ENDIAN);
+    long highestId = highestIds[2 * slot];
+    // mutation storage-filter-checksum: delete statement
+    verify(
+        highestId == highestIds[2 * slot + 1],
+        "slot=%s of the final record filter was altered in memory",
+        slot);
+    return highestId;
   }
 
   private static boolean hasCreationTime(long idHigh) {

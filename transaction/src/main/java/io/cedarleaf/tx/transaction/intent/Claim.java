@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.intent;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.ComparisonChain;
 import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.CounterBounds;
@@ -25,6 +27,8 @@ public class Claim {
 
     /** The amount that an intent adds to a counter. */
     final long delta;
+
+    private final long deltaChecksum;
 
     /** The bounds of that add. */
     final CounterBounds bounds;
@@ -53,6 +57,15 @@ public class Claim {
       this.access = access;
       this.writtenKind = writtenKind;
       this.delta = delta;
+      this.deltaChecksum = ~delta;
+    }
+
+    /**
+     * Throws if delta was altered in memory. A fold would store the wrong total on all replicas.
+     */
+    void verifyDelta() {
+      // mutation transaction-delta-checksum: delete statement
+      verify(deltaChecksum == ~delta, "an intent's delta=%s was altered in memory", delta);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.ClusterVersionNumbers;
 import io.cedarleaf.tx.api.ValueEnvelope;
@@ -53,6 +55,7 @@ public final class Leadership {
 
   private boolean active = true;
   private long floor;
+  private long floorChecksum = ~floor;
 
   public Leadership(
       int shard,
@@ -102,6 +105,8 @@ public final class Leadership {
 
   /** Returns a bound on every timestamp read or committed here. New writes commit above it. */
   public long getFloor() {
+    // mutation transaction-floor-checksum: delete statement
+    verify(floorChecksum == ~floor, "a leader's floor=%s was altered in memory", floor);
     return floor;
   }
 
@@ -111,7 +116,8 @@ public final class Leadership {
   }
 
   public void raiseFloor(long timestamp) {
-    floor = Math.max(floor, timestamp);
+    floor = Math.max(getFloor(), timestamp);
+    floorChecksum = ~floor;
   }
 
   /** Wraps a callback of the store, so that it runs only during this term. */

@@ -8,4 +8,6 @@
 
 **Fix.** A promotion with `--at` that finds a mark of its standby adds the file `promotion-CLUSTER_ID.limit`. `fence` then claims nothing, and exits with 1. Replacing the mark would race with a concurrent promotion.
 
+That fix had two holes, and the file now has another name: [W1000](W1000-fence-trusts-a-late-mark.md).
+
 **Test.** `ArchiveTest#markOfInterruptedPromotionProvesNothingAfterOneAtAnEarlierTime`, with the mutant `standby-limit-mark`.

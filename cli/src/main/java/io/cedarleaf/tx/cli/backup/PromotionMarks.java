@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -20,11 +21,15 @@ record PromotionMarks(Archive archive) {
   /** That standby no longer follows, but the primary may serve. */
   private static final String REHEARSAL_SUFFIX = ".rehearsal";
 
-  /** A promotion of that standby has a time limit, so the timestamp in its mark proves nothing. */
+  /** Follows a standby's ID and a timestamp, above which that standby may get no commit. */
   private static final String LIMIT_SUFFIX = ".limit";
 
-  void writeLimitMark(String standbyId) throws IOException {
-    archive.reopenArchive().guardTarget().writeFileIfAbsent(PREFIX + standbyId + LIMIT_SUFFIX, "");
+  /** Also needed if no takeover is listed, because the upload of one may still be in transit. */
+  void writeLimitMark(String standbyId, long timestamp) throws IOException {
+    archive
+        .reopenArchive()
+        .guardTarget()
+        .writeFileIfAbsent(PREFIX + standbyId + "." + timestamp + LIMIT_SUFFIX, "");
   }
 
   /** Keeps an earlier mark. Without a limit, the standby gets the commits up to timestamp. */
@@ -43,10 +48,15 @@ record PromotionMarks(Archive archive) {
 
   /** Returns whether the archive shows that no transaction up to end follows that takeover. */
   boolean hasAllCommits(String standbyId, long end) throws IOException {
+    return hasAllCommits(standbyId, end, Long.MAX_VALUE);
+  }
+
+  /** maxTimestamp is a limit that the caller has learned from the standby itself. */
+  boolean hasAllCommits(String standbyId, long end, long maxTimestamp) throws IOException {
     byte[] content = archive.target().readFile(PREFIX + standbyId + TAKEOVER_SUFFIX, 64);
     Long start = content == null ? null : Longs.tryParse(new String(content, UTF_8));
     // mutation standby-limit-mark: replace condition with `start == null`
-    if (start == null || listStandbyIds(LIMIT_SUFFIX).contains(standbyId)) {
+    if (start == null || start > Math.min(maxTimestamp, findLowestLimit(standbyId))) {
       return false;
     }
     ArchiveContent listing = archive.listContentFrom(start);
@@ -79,6 +89,15 @@ record PromotionMarks(Archive archive) {
       writeMark(standbyId, /* isRehearsal= */ true, 0);
       archive.target().deleteFile(PREFIX + standbyId + TAKEOVER_SUFFIX);
     }
+  }
+
+  private long findLowestLimit(String standbyId) throws IOException {
+    String prefix = standbyId + ".";
+    return listStandbyIds(LIMIT_SUFFIX).stream()
+        .filter(stem -> stem.startsWith(prefix))
+        .mapToLong(stem -> requireNonNullElse(Longs.tryParse(stem.substring(prefix.length())), 0L))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private List<String> listStandbyIds(String suffix) throws IOException {

@@ -124,7 +124,8 @@ final class Standby {
     // No shard advances from here on, until shard 0 has decided on a timestamp or on resuming.
     states = restorer.sendToAllShards(proposal);
     abandonIfPassed(maxTimestamp);
-    boolean isLimited = maxTimestamp != null;
+    // An earlier run with --at may have decided without its limit mark.
+    boolean isLimited = maxTimestamp != null || isDecided;
     // mutation standby-promotion-mark: replace `markArchive(isRehearsal, end, isLimited)` with
     // `null`
     IOException markFailure = markArchive(isRehearsal, end, isLimited);
@@ -172,11 +173,11 @@ final class Standby {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        if (isLimited && marks.listTakeovers().contains(standbyId)) {
-          marks.writeLimitMark(standbyId);
-        }
         if (!isPromoted() || !marks.listRehearsals().contains(standbyId)) {
           marks.writeMark(standbyId, isRehearsal, timestamp);
+        }
+        if (isLimited) {
+          marks.writeLimitMark(standbyId, timestamp);
         }
         return null;
       } catch (IOException exception) {

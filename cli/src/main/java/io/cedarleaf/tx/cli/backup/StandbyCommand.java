@@ -186,7 +186,7 @@ public final class StandbyCommand {
         }
         Thread.sleep(POLL_INTERVAL);
       }
-      if (checkTakeovers(archive, timestamp)) {
+      if (checkTakeovers(connection, archive, timestamp)) {
         printReport(
             connection,
             timestamp,
@@ -207,11 +207,13 @@ public final class StandbyCommand {
     }
 
     /** Returns whether a promotion has begun. Throws if that lacks a commit up to timestamp. */
-    private static boolean checkTakeovers(Archive archive, long timestamp) throws IOException {
+    private boolean checkTakeovers(ClusterConnection primary, Archive archive, long timestamp)
+        throws IOException, InterruptedException {
       var marks = new PromotionMarks(archive);
       List<String> standbyIds = marks.listTakeovers();
       for (String standbyId : standbyIds) {
-        if (!marks.hasAllCommits(standbyId, timestamp)) {
+        if (!marks.hasAllCommits(
+            standbyId, timestamp, readPromotionTimestamp(primary, standbyId))) {
           throw new CommandException(
               "the cluster is fenced, but the promotion of the standby %s began earlier, so that has only the commits up to the time that 'cedartx standby promote' prints"
                   .formatted(standbyId));
@@ -260,16 +262,38 @@ public final class StandbyCommand {
       if (standbyEndpoints.isEmpty()) {
         return null;
       }
+      try (ClusterConnection connection = connectToStandby(primary)) {
+        return new Standby(connection, archive, output.getErr()).readTimestamp();
+      }
+    }
+
+    /** Returns Long.MAX_VALUE unless the options name that standby, and it has chosen its time. */
+    private long readPromotionTimestamp(ClusterConnection primary, String standbyId)
+        throws IOException, InterruptedException {
+      if (standbyEndpoints.isEmpty()) {
+        return Long.MAX_VALUE;
+      }
+      try (ClusterConnection connection = connectToStandby(primary)) {
+        if (!connection.map.getClusterId().equals(standbyId)) {
+          return Long.MAX_VALUE;
+        }
+        return connection.describeShards().stream()
+            .mapToLong(MaintenanceState::getPromotionTimestamp)
+            .filter(timestamp -> timestamp != 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
+      }
+    }
+
+    private ClusterConnection connectToStandby(ClusterConnection primary)
+        throws IOException, InterruptedException {
       ClientOptions options =
           ClientOptions.create(standbyEndpoints)
               .withCredentials(
                   standbyCredentialsDirectory == null
                       ? Credentials.NONE
                       : Credentials.load(standbyCredentialsDirectory));
-      try (var connection =
-          new ClusterConnection(options, primary.retryTimeout, primary.parallelism)) {
-        return new Standby(connection, archive, output.getErr()).readTimestamp();
-      }
+      return new ClusterConnection(options, primary.retryTimeout, primary.parallelism);
     }
   }
 

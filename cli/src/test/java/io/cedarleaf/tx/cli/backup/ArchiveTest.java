@@ -761,7 +761,12 @@ class ArchiveTest {
 
           assertThatCode(() -> assertThat(standby.promoteCluster(null)).isEqualTo(140))
               .doesNotThrowAnyException();
-          assertThat(new PromotionMarks(archive).listTakeovers()).hasSize(1);
+          var marks = new PromotionMarks(archive);
+          assertThat(marks.listTakeovers()).hasSize(1);
+          String standbyId = connection.map.getClusterId();
+          assertThat(marks.hasAllCommits(standbyId, 140)).isTrue();
+          writeChanges(140, 160, createAdd(141));
+          assertThat(marks.hasAllCommits(standbyId, 160)).isFalse();
         });
   }
 
@@ -848,6 +853,51 @@ class ArchiveTest {
 
           assertThat(marks.hasAllCommits(standbyId, 140)).isFalse();
         });
+  }
+
+  @Test
+  void markThatArrivesDuringAPromotionAtAnEarlierTimeProvesNothing() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          writeChanges(105, 140, createAdd(130));
+          var marks = new PromotionMarks(archive);
+          String standbyId = connection.map.getClusterId();
+          var target =
+              new InterceptedTarget(
+                  archive.target(),
+                  (operation, _) -> {
+                    if (operation.isWrite()) {
+                      marks.writeMark(standbyId, /* isRehearsal= */ false, 140);
+                    }
+                  });
+          var errors = new PrintWriter(Writer.nullWriter());
+
+          new Standby(connection, Archive.openArchive(target), errors).promoteCluster(120L);
+          assertThat(marks.hasAllCommits(standbyId, 140)).isFalse();
+
+          // The state after a promotion that could not write its limit.
+          archive.deleteFiles(
+              archive.target().listFiles().stream()
+                  .filter(name -> name.endsWith(".limit"))
+                  .toList());
+          assertThat(marks.hasAllCommits(standbyId, 140)).isTrue();
+          assertThat(marks.hasAllCommits(standbyId, 140, /* maxTimestamp= */ 120)).isFalse();
+          createStandby(connection).promoteCluster(null);
+          assertThat(marks.hasAllCommits(standbyId, 140)).isFalse();
+        });
+  }
+
+  @Test
+  void limitAtTheTimestampOfAMarkKeepsItsProof() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 140, createAdd(110));
+    var marks = new PromotionMarks(archive);
+    marks.writeMark("standby", /* isRehearsal= */ false, 120);
+    marks.writeLimitMark("standby", 120);
+    marks.writeLimitMark("other", 105);
+
+    assertThat(marks.hasAllCommits("standby", 140)).isTrue();
   }
 
   /** The primary's clocks step 8 h forward once the standby has a value with a TTL of 2 h. */

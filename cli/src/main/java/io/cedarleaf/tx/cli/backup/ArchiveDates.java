@@ -2,7 +2,6 @@ package io.cedarleaf.tx.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -127,9 +126,9 @@ final class ArchiveDates {
 
   /** Returns timestamps without their lead over the cluster's clocks. */
   Range<Long> removeLead(Range<Long> timestamps) {
+    List<DateCorrection> corrections = lifetimes.history().getCorrectionsList();
     DateCorrection correction =
-        Iterables.getLast(
-            lifetimes.history().getCorrectionsList(), DateCorrection.getDefaultInstance());
+        corrections.isEmpty() ? DateCorrection.getDefaultInstance() : corrections.getLast();
     return Range.closed(
         TimestampDates.removeLead(correction, timestamps.lowerEndpoint()),
         TimestampDates.removeLead(correction, timestamps.upperEndpoint()));

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.server.frame.ChunkHeader;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
@@ -116,6 +119,52 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-stall-read-progress",
+      rule = "A chunk counts as progress of a move only once the target acknowledges it.")
+  void choosesAnotherTargetIfLearnerReceivesNoChunk() {
+    SimulatedNode target = startRebuildOfLargeShard();
+    // The stall timeout must exceed the 30 s after which a transfer is retried.
+    configureMoves(MoveSettings.newBuilder().setRebuildDelayMillis(50_000));
+
+    MessageRule chunks =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(SnapshotMessage.class, SnapshotMessage::hasChunk)
+                    .or(Envelope.matching(ChunkHeader.class, _ -> true))
+                    .and(envelope -> envelope.targetId() == target.getId()));
+    boolean isRebuilt =
+        cluster.runUntil(() -> !cluster.getMap().getShards(0).hasMove(), MINUTE.multipliedBy(2));
+
+    chunks.stop();
+    assertThat(isRebuilt).as("isRebuilt").isTrue();
+    assertThat(cluster.getMap().getShards(0).getNodeIdsList()).doesNotContain(target.getId());
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "membership-stall-sender-delay",
+      rule = "The time for which a snapshot waits for its sender is no stall of the target.")
+  void keepsTheTargetWhileTheSenderDelaysAChunk() {
+    // Each row of 512 KiB delays the next chunk by 64 s, which exceeds the stall timeout.
+    SimulatedNode target = startRebuildOfLargeShard(/* bytesPerSecond= */ 8 << 10);
+
+    boolean hasLostTarget =
+        cluster.runUntil(
+            () ->
+                !cluster
+                    .getMap()
+                    .getShards(0)
+                    .getMove()
+                    .getAddedNodeIdsList()
+                    .contains(target.getId()),
+            MINUTE.multipliedBy(2));
+
+    assertThat(hasLostTarget).as("hasLostTarget").isFalse();
+  }
+
+  @Test
   void endsRebuildWhoseLearnerIsSlowerThanTheWrites() {
     startWithShortRebuildDelay(/* bytesPerSecond= */ 1 << 20, createOptionsWithSmallRaftWindow());
     SimulatedNode target = startRebuild();
@@ -209,6 +258,12 @@ class BlockedMoveTest extends ScriptedTest {
     assertThat(cluster.waitForLeader(0)).isNotEqualTo(sender.getId());
     entries.stop();
     load.waitUntilIdle();
+  }
+
+  private void configureMoves(MoveSettings.Builder settings) {
+    var command = MembershipCommand.newBuilder().setMoveSettings(settings);
+    assertThat(new SimulatedOperator(cluster).runCommand(command))
+        .isInstanceOf(CommandOutcome.Applied.class);
   }
 
   private MessageRule dropEntries(SimulatedNode target) {

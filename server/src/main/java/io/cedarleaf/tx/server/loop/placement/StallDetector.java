@@ -34,13 +34,17 @@ final class StallDetector {
 
   /** Call it periodically, with all replicas of the loop. */
   List<StalledTarget> findStalledTargets(Collection<ReplicaDriver> replicas) {
-    long nowNanos = context.getNowNanos();
     long rebuildDelayMillis = context.getMap().getMoveSettings().getRebuildDelayMillis();
     long timeoutNanos = Math.max(MIN_STALL_NANOS, MILLISECONDS.toNanos(rebuildDelayMillis));
     Map<WaitKey, Long> currentStartNanosByKey = new HashMap<>();
     List<StalledTarget> stalledTargets = new ArrayList<>();
     for (ReplicaDriver replica : replicas) {
       for (WaitKey key : listWaits(replica)) {
+        // A delay of the sender suspends the timeout. It must not restart it, because each retry
+        // of a failed transfer can have one.
+        long nowNanos =
+            context.getNowNanos()
+                - replica.getPeerReports().getSenderDelayNanos(key.target().getNodeId());
         long startNanos = startNanosByKey.getOrDefault(key, nowNanos);
         currentStartNanosByKey.put(key, startNanos);
         if (nowNanos - startNanos >= timeoutNanos) {

@@ -17,6 +17,7 @@ public final class PeerReports {
 
   private final Map<Integer, Received> reportsByNodeId = new HashMap<>();
   private final Map<Integer, Long> snapshotStepCountsByNodeId = new HashMap<>();
+  private final Map<Integer, Long> senderDelayNanosByNodeId = new HashMap<>();
   private final long startNanos;
   private int slowNodeId = Memberships.NO_NODE;
 
@@ -68,9 +69,21 @@ public final class PeerReports {
     snapshotStepCountsByNodeId.merge(nodeId, 1L, Long::sum);
   }
 
-  /** Returns a number that changes while nodeId applies entries or receives a snapshot. */
+  /** Returns a number that changes while nodeId applies entries or acknowledges snapshot chunks. */
   public long getProgressCount(int nodeId) {
     return getIndex(nodeId) + snapshotStepCountsByNodeId.getOrDefault(nodeId, 0L);
+  }
+
+  public void addSenderDelay(int nodeId, long delayNanos) {
+    senderDelayNanosByNodeId.merge(nodeId, delayNanos, Long::sum);
+  }
+
+  /**
+   * Returns the total time for which snapshots for the learner nodeId have waited for this node: in
+   * its queue, or for its verification, reads and rate limits.
+   */
+  public long getSenderDelayNanos(int nodeId) {
+    return senderDelayNanosByNodeId.getOrDefault(nodeId, 0L);
   }
 
   /** Returns a replica that reports being slow, or NO_NODE. */

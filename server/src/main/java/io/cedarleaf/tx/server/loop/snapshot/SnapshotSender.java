@@ -70,6 +70,13 @@ public final class SnapshotSender implements LoopComponent {
       replica.getPeerReports().recordSnapshotProgress(targetId);
     }
 
+    void recordSenderDelay(long delayNanos) {
+      if (replica.isLearner(targetId)) {
+        // mutation membership-stall-sender-delay: delete statement
+        replica.getPeerReports().addSenderDelay(targetId, delayNanos);
+      }
+    }
+
     void reportResult(boolean installed) {
       replica.getRaft().reportSnapshotSent(targetId, term, installed);
       replica.markRaftChanged();
@@ -81,10 +88,12 @@ public final class SnapshotSender implements LoopComponent {
   // Raft has at most one current request per group and follower.
   private final List<Request> queuedRequests = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
+  private long lastTickNanos;
 
   public SnapshotSender(LoopContext context, FrameBatcher frameBatcher) {
     this.context = context;
     this.frameBatcher = frameBatcher;
+    lastTickNanos = context.getNowNanos();
   }
 
   /** Queues a transfer, which starts at a later tick. */
@@ -119,7 +128,14 @@ public final class SnapshotSender implements LoopComponent {
 
   @Override
   public void tick(long tickNumber) {
+    long elapsedNanos = context.getNowNanos() - lastTickNanos;
+    lastTickNanos += elapsedNanos;
     List.copyOf(transfers).forEach(Transfer::checkTimeouts);
+    for (Transfer transfer : transfers) {
+      if (!transfer.isWaitingForReceiver()) {
+        transfer.request.recordSenderDelay(elapsedNanos);
+      }
+    }
     transfers.forEach(Transfer::readNextChunk);
     for (var iterator = queuedRequests.iterator(); iterator.hasNext(); ) {
       Request request = iterator.next();
@@ -130,8 +146,7 @@ public final class SnapshotSender implements LoopComponent {
         iterator.remove();
         transfers.add(new Transfer(request, OptionalLong.empty()));
       } else {
-        // The wait is not the target's fault.
-        request.recordProgress();
+        request.recordSenderDelay(elapsedNanos);
       }
     }
   }
@@ -214,6 +229,10 @@ public final class SnapshotSender implements LoopComponent {
         case INSTALLED -> finishTransfer(true);
         case REFUSED, UNRECOGNIZED -> finishTransfer(false);
       }
+    }
+
+    boolean isWaitingForReceiver() {
+      return verification == null && !unacknowledged.isEmpty();
     }
 
     void checkTimeouts() {
@@ -304,7 +323,9 @@ public final class SnapshotSender implements LoopComponent {
       accepted = true;
       lastStatusNanos = context.getNowNanos();
       while (!unacknowledged.isEmpty() && unacknowledged.getFirst().getSequence() < sequence) {
-        unacknowledged.remove();
+        if (unacknowledged.remove().hasChunk()) {
+          request.recordProgress();
+        }
         lastProgressNanos = lastStatusNanos;
         lastResendNanos = lastStatusNanos;
       }
@@ -339,7 +360,7 @@ public final class SnapshotSender implements LoopComponent {
 
     /** Sets the time of the next read, after one for the verification or for the receiver. */
     private void finishRead(long sizeBytes) {
-      request.recordProgress();
+      // mutation membership-stall-read-progress: insert `request.recordProgress();`
       context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
       reading = false;
       nextReadNanos = readStartNanos;

@@ -28,7 +28,7 @@ another target (`choosesAnotherTargetIfDiskFillsDuringTheTransfer`, patch `membe
 the planner can choose that node again once the copy is deleted.
 
 **A target that sends heartbeats but makes no progress** kept its move. A fixed timeout would abandon every large shard's move, so the group's leader measures progress instead (`StallDetector`).
-A learner progresses while its applied index rises or its snapshot is read, and also while that snapshot waits at the sender. A remaining voter stalls while it misses every comparison.
+A learner progresses while its applied index rises or it acknowledges snapshot chunks; a wait at the sender suspends the timeout. (At first the sender's reads counted, which was [H981](H981-reads-of-the-sender-count-as-progress.md).) A remaining voter stalls while it misses every comparison.
 After the rebuild delay, and at least 30 s, the leader reports the node in a new message, which 0.8.0 ignores, and the planner replaces it.
 
 In the first version, the rebuild ended, and balancing at once moved the shard back to the stalled node, every 35 s. Balancing now avoids that node for 10 minutes. Repairs do not, since it may be their only target.

@@ -137,9 +137,7 @@ That is about 0.3 µs per row, and so about 4 µs for the twelve rows of a save 
 |---|---|
 | No client has written k | A client has written k, and an error has hidden its row from every structure that a get reads |
 
-The leader's path is the same in both, but a follower differs. So a second replica for each read and condition would close it. That is a matter of cost, and was not built:
-it doubles the store's reads, adds a round trip to each validation, and needs two working stores where a commit needs two logs.
-A running sum of row hashes would shorten no window, since only a pass over all rows can check it.
+The leader's path is the same in both, but a follower differs. So a second replica for each read and condition would close it. That is a matter of cost: it doubles the store's reads, and needs two working stores where a commit needs two logs. It was [built and reverted](second-replica.md).
 
 **L25, the comparison of the old rows with the snapshot.** C returns after its leader A has released the log, and has k. A's snapshot lacks k.
 
@@ -153,13 +151,13 @@ If the correct replicas are dead, as in a move off them, every running replica i
 
 ## An independent tester's verdicts
 
-A model that had written none of these fixes judged each row, mostly by reading. It found [L930](bugs/L930-copy-from-before-finalize.md), and agreed with all rows but the four parts below. Those are now known issues, and these fixes are untried.
+A model that had written none of these fixes judged each row, mostly by reading. It found [L930](bugs/L930-copy-from-before-finalize.md), and agreed with all rows but the four parts below. Those became known issues, and each fix that it proposed was then tried, except the second execution.
 
-| Part | ID | Fix left to try |
-|---|---|---|
-| A copy under 250 ms older than a kill | L24 | Before each acknowledgment, store the log's durable end in a memory-mapped outside file, without a sync. A kill keeps the page cache, and a power cut leaves the file only behind. Measure the stalls of that page |
-| State without a checksum, and wrong computations | W37 | Checksums on that state, and a second execution on a follower. The argument of row 11 is wrong here, since the final record has the fingerprint of the real steps |
-| A hidden or revived row is served | W37 | Confirm reads and conditions on a second replica, at least those that find nothing. `ReplicaComparisonTest#neverServesARemovedRowAsAbsent` is the expected failure |
-| Such a row is copied | L25 | A running sum of row hashes for each group. The rejection above overlooked that a snapshot is a pass over all rows, so its source would find its own damage |
+| Part | ID | Proposed fix | Result |
+|---|---|---|---|
+| A copy under 250 ms older than a kill | L24 | Before each acknowledgment, store the log's durable end in an outside file, without a sync | [Fixed](outside-log-ends.md). A power cut in place of the kill stays, and so does [L950](bugs/L950-put-back-after-a-short-recovery.md) |
+| State without a checksum, and wrong computations | W37 | Checksums on that state, and a second execution on a follower. The argument of row 11 is wrong here, since the final record has the fingerprint of the real steps | [Three structures have checksums](second-replica.md). The second execution was not built, for lack of time |
+| A hidden or revived row is served | W37 | Confirm reads and conditions on a second replica | [Built and reverted](second-replica.md): it adds a round trip to each read, and failed one seed for a cause that was not found |
+| Such a row is copied | L25 | A running sum of row hashes for each group, which a snapshot's pass checks | [Built and reverted](row-sums.md): it works, but adds 0.8 store reads to a save on each replica |
 
-It also proposed two narrowings: a peer that keeps running could remember a node's counter from its heartbeats, and the packaged systemd unit could expose the VMClock device.
+It also proposed that a peer that keeps running remember a node's counter from its heartbeats. That was not tried.

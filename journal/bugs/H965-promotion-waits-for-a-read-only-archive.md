@@ -13,6 +13,8 @@
 | Treat every failure alike | A standby with read-only access, which the manual permits, would serve a minute later, and always exit with 1 |
 | A readable archive that fails three writes is read-only | A few seconds of `EIO` would end in exit code 0 without a mark, which is W923 again |
 
+**Result.** On real processes with `--retry-timeout 15s`, an immutable directory took 35 s and exit code 1 under the old rule. It now takes 5 s and exit code 0. A full tmpfs takes 4 s, and gets its mark.
+
 **Cost.** A file system that reports write access and then refuses even an empty file, such as one without free inodes, still delays the promotion by `--retry-timeout`. The cluster then serves, and the command exits with 1.
 
 **Tests.** `ArchiveTest#promotionDoesNotWaitForAReadOnlyArchiveInAnyLanguage` and `#fullDiskGetsAnEmptyMarkThatProvesNoTimestamp`.

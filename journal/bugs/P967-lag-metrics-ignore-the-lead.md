@@ -2,7 +2,7 @@
 
 **Found by** a model, as a lead. **Fixed** for clocks that have been corrected.
 
-**Symptom.** After a start of the primary with clocks 8 h in the future, and their correction, a standby whose follower had stopped would report a lag of 1 ms for 8 h. `cedartx_backup_restorable_end_seconds` had the same fault, so neither `CedartxStandbyBehind` nor `CedartxBackupStale` would fire.
+**Symptom.** On real processes, a primary started with its clock 8 h in the future, which was then corrected. 30 s after its follower was killed, the standby reported a lag of 1 ms, and with the fix 32 and 36 s. `cedartx_backup_restorable_end_seconds` was 8 h in the future, so neither `CedartxStandbyBehind` nor `CedartxBackupStale` would fire.
 
 **Cause.** Both metrics compared a timestamp with a wall clock.
 

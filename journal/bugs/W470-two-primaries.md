@@ -19,6 +19,7 @@
 | A promotion fences the primary by default, and a rehearsal needs `--rehearsal` | The two differ only in the operator's intent. A wrong fence is an outage that `unfence --force` ends, and a missing one loses commits |
 | Not: fence only if the archive had stalled before the promotion | It guesses that intent from timing, and misses a primary that only its clients cannot reach |
 | A promotion that cannot write its mark goes on, and [says so](L920-holes-in-the-promotion-mark.md) | The manual permits read-only credentials, and a full or failing archive must not block the recovery from a disaster |
+| A plain `promote` after a completed rehearsal warns, and writes no takeover | That cluster has none of the commits since the rehearsal. A repeated command would also undo an `unfence --force`, which leaves the same mark |
 | The marks are in no subdirectory | One that `promote` created as another user would fail every listing of the backup |
 
 **What cannot be fixed.** Take a primary that receives nothing from the archive: its backup is down or cut off, or the standby cannot write to what the backup reads.

@@ -175,6 +175,9 @@ final class Standby {
       try {
         if (!isPromoted() || !marks.listRehearsals().contains(standbyId)) {
           marks.writeMark(standbyId, isRehearsal, timestamp);
+        } else if (!isRehearsal && !marks.listTakeovers().contains(standbyId)) {
+          printMessage(
+              "The archive has this promotion as a rehearsal, so the cluster has no later commits, and nothing will fence the old primary");
         }
         if (isLimited) {
           marks.writeLimitMark(standbyId, timestamp);

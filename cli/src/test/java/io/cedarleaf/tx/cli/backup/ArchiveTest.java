@@ -889,6 +889,23 @@ class ArchiveTest {
   }
 
   @Test
+  void promotionAfterARehearsalSaysThatItFencesNothing() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          var errors = new StringWriter();
+          var standby = new Standby(connection, archive, new PrintWriter(errors));
+          standby.loadShards(directory);
+          standby.promoteCluster(null, /* isRehearsal= */ true);
+          assertThat(errors.toString()).doesNotContain("nothing will fence");
+
+          standby.promoteCluster(null);
+
+          assertThat(errors.toString()).contains("nothing will fence the old primary");
+          assertThat(new PromotionMarks(archive).listTakeovers()).isEmpty();
+        });
+  }
+
+  @Test
   void limitAtTheTimestampOfAMarkKeepsItsProof() throws Exception {
     writeFullBackup();
     writeChanges(100, 140, createAdd(110));

@@ -17,4 +17,8 @@ at that load failed no save. The simulation does fail saves at that load while a
 
 Five further causes were found and fixed on reserved cores, also in [drill.md](../drill.md#the-drill-on-reserved-cores). [Five more](../drill.md#cut-links-power-cuts-and-full-collections) made that test pass, and it is strict again. A power cut of all nodes still fails saves, and the p99 still rises after a restart.
 
-[Later shedding](../late-shedding.md) then ended most failures of a step, a stall and a cut link in the simulation. On 15 machines, [a restart of all nodes](../power-cut.md#the-result) still misses its goal. That depends on the machines' speed, and has no test.
+[Later shedding](../late-shedding.md) then ended most failures of a step, a stall and a cut link in the simulation. On 15 machines, [a restart of all nodes](../power-cut.md#the-result) still misses its goal. How long that takes depends on the machines' speed.
+
+`OverloadTest#failsNoSaveOnceItsRateHasReturnedAfterAPowerCut` is an expected failure for the saves that fail after the rate has returned. All three nodes are down for 8 s at 60% of the capacity, and are then up to 1.5 times as slow for 20 s. On five seeds, 1,289 to 1,721 saves failed that had started after that return. None did with the same slowdown and no power cut. In one run of a similar set-up, saves also failed without the slowdown, and the slowest requests of those seconds took under half of their timeout. That suggests shedding while the backlog drains; the refusals were not traced.
+
+The rise of the p99 has no test. In one simulated run at 60%, a cut link raised the commit p99 for 3 s only, which the drill permits. The simulation has no compiler and no pauses of the garbage collector.

@@ -10,4 +10,4 @@ At 40,000 saves/s on 15 machines, which is no overload, the standby was 7 to 9 s
 
 **Options.** A limit on the lag that refuses saves would bound the loss, but a dead backup must fail no save. A share of each loop that is reserved for pages would lower the capacity. Neither was built.
 
-**Test.** None. Only `tools/benchmark/feeds --standby` on a busy machine showed it.
+**Test.** `FeedLagTest#readersKeepUpWithTheCommitsOfAnOverloadedCluster` is an expected failure. It reads a feed with one part for each shard, as a continuous backup does, but writes no archive. After 20 s at 1.5 times the capacity, the slowest part was 15 to 18 s behind on five seeds, and some reads timed out. At 60% of the capacity, it was 0.8 to 3.1 s behind. On real processes, only `tools/benchmark/feeds --standby` on a busy machine showed the bug.

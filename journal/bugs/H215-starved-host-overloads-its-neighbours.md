@@ -11,4 +11,11 @@ Partly open. **Found by** the runs on sixty and 81 machines, and again by a test
 **Tests.** `StarvedLeaderTest`, and `BlockedMoveTest#movesLeadershipOffAnOverloadedSenderOfASnapshot`.
 `LoadPlacementTest#movesOtherLeadersAwayFromASaturatedNodeThatSharesItsCore` required the hot shard to stay on a node that runs for 44% of the time, which is this bug. `#movesAllLeadersAwayFromASaturatedNodeThatSharesItsCoreAndThenRests` replaces it.
 
-**Open.** Leaders can move only within their triple, so both neighbours can still overload. That needs [wider placement](../growth.md#not-built-and-not-run), and has no test.
+**Open.** Leaders can move only within their triple, so both neighbours can still overload. That needs [wider placement](../growth.md#not-built-and-not-run).
+
+`StarvedTripleTest#failsNoSaveIfBothPeersOfAStarvedNodeHaveWeakHosts` is an expected failure. Six nodes run at 70% of their capacity. The viral counter's host withholds 80% of the time, and the hosts of its two peers 35% each. On five seeds, 3,306 to 4,342 of about 14,000 saves failed. None did with the two weak hosts in the other triple, so the cluster has the capacity.
+
+Single runs on nine nodes with 27 shards showed two more things:
+
+- One starved node between healthy peers failed no save, at up to 90% of the capacity. So the test needs the weak peers.
+- With those three hosts at 80% of the capacity, a map that gives each node six peers still failed about 1,400 saves, against 6,600 with triples. The starved node still shared the viral counter's shard with both weak hosts, so a fix may have to move replicas too.

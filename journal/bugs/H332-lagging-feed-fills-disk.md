@@ -17,3 +17,5 @@ The cost is that a full backup that always fails, for example at a lost value, r
 **What remains.** A full backup that needs over two or three minutes on such a disk loses its pin, and starts again. In those two earlier runs none ended. A backup that falls behind while a zone is down can still expire.
 
 **Tests.** `ArchiveTest#failedFullBackupIsRepeatedSoonWhileNothingNewIsRestorable`, `DeadConsumerTest.feedExpiresBeforeFastWritesFillTheDisk`, `RetentionLimitTest`, `CollectionSpeedTest`, and `BlobCollectorTest.freesSpaceAtTheSpeedLimitOfALaggingLoop`.
+
+`SmallDiskTest#keepsThePinOfAFullBackupForFourMinutesOfOverwrites` is an expected failure for the lost pin. Its snapshot takes under 2% of the disk, but the pin retains every later version too, and expired on each of five seeds. On a disk of ten times the size, it did not. The expiry of a backup's feed while a zone is down, and the saves that a dead feed's expiry fails, have no test; the simulated collection takes no CPU time from the loops.

@@ -11,7 +11,7 @@ It refuses the offer, so the sender retains nothing meanwhile. The offer has a n
 
 **Rejected.** Waiting for a reclamation, the first plan: that rewrites every blob file with any garbage at full speed, which the peak cannot afford.
 
-**Test.** `InstallPacingTest`, with the mutation `repair-install-awaits-collection`. It shows the pacing only, because the simulated store's blobs take no space on the disk whose shortage a node reports. The run on six machines was not repeated, and the 10 s are not tuned.
+**Test of the attempt.** `InstallPacingTest`, with the mutation `repair-install-awaits-collection`. It shows the pacing only, because the simulated store's blobs take no space on the disk whose shortage a node reports. The run on six machines was not repeated, and the 10 s are not tuned.
 
 **Cost.** On a disk that stays below two reserves, a node's return takes 10 s longer for each shard of a loop.
 
@@ -31,3 +31,5 @@ H840's rule needs two reserves, 1.55 GiB, on both other replicas, and nearly eve
 The pacing did not keep the returning nodes above their reserve either. Two of them fell below it again after they had become ready.
 
 **So the pacing is removed,** with its field and its test; commit 39df6826 has them. It showed no gain, and the returns took 229 to 432 s, against 159 to 253 s on other hosts before it. The build without it has not run on real machines. H840's rule stays for its own bug.
+
+**Test.** `SmallDiskTest#refusesNoSaveWhileAReturningNodeInstallsSnapshots` is an expected failure. In it, the log and the blob files of each node share one file system with about 1.6 reserves available, and each storage task of the returning node takes 40 ms longer. On eight seeds, 25 to 58 of 400 adds got `DISK_FULL`, each for the returning node's disk. None did on five seeds without the outage. The test has no CPU costs, so it shows neither the senders' loss of space at the peak nor their overload.

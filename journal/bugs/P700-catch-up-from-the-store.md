@@ -7,3 +7,5 @@
 **Cause.** A save from the store costs about 400 µs of CPU time, and those machines have 0.9 idle cores each. Store reads yield to the saves.
 
 **Open.** [The attempts and what is left](../feed-prefetch.md#what-stands-in-the-way). **Test.** None. It is a limit of CPU time on real machines, and the simulation has no costs for the store's threads.
+
+A test in the simulation was written and discarded. At 70% of the capacity, the reader of a feed with one part was 24 to 29 s behind, 24 s after a pause of 12 s. But without the pause it fell 6 to 14 s behind too, on the same five seeds, so the test did not isolate the catch-up. At 60% and with six parts, the readers caught up from the store within 10 s.

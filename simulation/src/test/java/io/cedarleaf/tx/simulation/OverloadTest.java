@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.simulation.MeteredLoad.Phase;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,6 +152,39 @@ class OverloadTest extends ScriptedTest {
 
     assertNoFailure(load);
     assertThat(phases.getLast().getSaves().p99Millis()).isLessThan(500);
+  }
+
+  /** The outage fills the timeout of 10 s, so the requests that start during it may fail. */
+  @Test
+  void failsNoSaveOnceItsRateHasReturnedAfterAPowerCut() {
+    MeteredLoad load = startLoad(/* readsPerSave= */ 2);
+    cluster.runFor(Duration.ofSeconds(40));
+    int saveRate = (int) (0.6 * load.measureCapacity(512, 1));
+    cluster.runFor(Duration.ofSeconds(10));
+    load.runPhase(saveRate, 2_000);
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    load.runPhase(saveRate, 8_000);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    for (int second = 0; second < 25; second++) {
+      // The new processes are slower for 20 s, but never too slow for saveRate.
+      load.setCpuCostFactor(COST_FACTOR * (1 + 0.5 * Math.max(0, 1 - second / 20.0)));
+      phases.add(load.runPhase(saveRate, 1_000));
+    }
+    load.waitUntilIdle();
+
+    // The rate has returned with the first of three consecutive seconds at 90% of it.
+    int returnSecond =
+        IntStream.range(0, phases.size() - 2)
+            .filter(
+                second ->
+                    phases.subList(second, second + 3).stream()
+                        .allMatch(phase -> phase.goodput() >= 0.9 * saveRate))
+            .findFirst()
+            .orElseThrow();
+    long failedCount =
+        phases.stream().skip(returnSecond).mapToLong(phase -> phase.getSaves().failedCount()).sum();
+    KnownBug.expectFailure(
+        "H16", "failed saves", () -> assertThat(failedCount).as("failed saves").isZero());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -55,11 +56,16 @@ abstract class ScriptedTest {
   }
 
   private void startCluster(ClusterConfig config, UpgradePath upgradePath) {
-    cluster = new SimulatedCluster(config, config.createMap(), upgradePath, 1);
-    client = cluster.createClient();
-    cluster.waitUntilReady();
+    startCluster(config, config.createMap(), upgradePath);
     IntStream.rangeClosed(0, config.shardCount())
         .forEach(group -> cluster.moveLeader(group, group % config.getNodeCount()));
+  }
+
+  /** Leaves the leaders where they were elected. */
+  void startCluster(ClusterConfig config, ClusterMap firstMap, UpgradePath upgradePath) {
+    cluster = new SimulatedCluster(config, firstMap, upgradePath, 1);
+    client = cluster.createClient();
+    cluster.waitUntilReady();
   }
 
   @AfterEach

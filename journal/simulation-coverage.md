@@ -179,3 +179,20 @@ Only the checker was corrected, so **the other seven seeds still fail.** A chang
 Seed 90642 also left a lead. Two groups of a node applied nothing for 12 s while a third installed a snapshot. `NodeLoop.endTurn` resumes installs before it unblocks replicas, so an install may starve them while the store's backlog is full.
 
 The later changes to the code are that checker rule and the interface `ChangeCache`. Seeds 1 to 300 have the same trace digest before and after them.
+
+## Seeds before 0.9.0
+
+These seeds failed at 311584e7. None showed a loss or a wrong answer.
+
+| Seeds | Failure | Cause | State |
+|---|---|---|---|
+| 688 | A move still runs | The harness. A heartbeat of a destroyed node arrived 7 s late, and the planner started three moves to that node. 96 ms later, the harness's `max_move_count` of 0 took effect, under which no move gets another target | Passes with the change of `MembershipFaults.disableMoves` below |
+| 6408 | The map does not settle | The harness, as before 0.8.0. Its 17 moves run one at a time and take 156 s together; the longest takes 41 s | Passes with `MoveDeadline` |
+| 17786 | A node never becomes ready | The product: a snapshot's verification reads more slowly than a feed's rows grow | Open: [H975](bugs/H975-verification-follows-a-growing-range.md) |
+
+Both changes of the harness act only after the old timeout has expired, so a seed that passed before keeps its trace. Seeds 1 to 120 have the same trace digest with and without them.
+
+| Wait | Before | Now |
+|---|---|---|
+| The map settles after the faults | Two minutes for all moves | Two minutes for each move, and from the last time that a group got a set of voters that it had not had during the wait. So a stuck move fails, and so do moves in a cycle (`MoveDeadlineTest`). Scripted tests keep the old limit |
+| No move runs once moves are disabled | Two minutes | The same. Only if every remaining move then adds a destroyed node are moves enabled again, once. The map must settle, and the wait is repeated with no exception |

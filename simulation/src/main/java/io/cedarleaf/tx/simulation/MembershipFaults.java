@@ -2,11 +2,14 @@ package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.Move;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -51,23 +54,56 @@ final class MembershipFaults {
     stopped = true;
     operator.joinSpareNodes();
     stopExcessiveLoad(cluster, stopLoad);
-    operator.waitUntilSettled();
+    operator.waitUntilSettledAfterMoves();
     if (cluster.getConfig().replicaCount() == 1 && cluster.getMembers().size() >= MIN_NODE_COUNT) {
       cluster.waitUntil("every group has three voters", this::hasGrown);
       cluster.countEvent("grown_from_one_node");
     }
     destroyUninformedNodes();
     // A command that is still in transit could otherwise start moves during the final checks.
+    disableMoves();
+  }
+
+  /**
+   * A late heartbeat of a destroyed node can start a move to it just before the command. With
+   * max_move_count=0 that move gets no other target, so moves are then enabled once more.
+   */
+  private void disableMoves() {
+    int maxMoveCount = cluster.getMap().getMoveSettings().getMaxMoveCount();
+    setMaxMoveCount(0);
+    if (cluster.pollCondition(() -> listMoves().isEmpty(), SimulatedCluster.WAIT_TIMEOUT)) {
+      return;
+    }
+    if (!listMoves().stream().allMatch(this::addsDestroyedNode)) {
+      throw new SimulationFailure("timeout while waiting until no move runs");
+    }
+    cluster.logEvent("moves are enabled again, since their targets are destroyed");
+    setMaxMoveCount(maxMoveCount);
+    operator.waitUntilSettledAfterMoves();
+    setMaxMoveCount(0);
+    cluster.waitUntil("no move runs", () -> listMoves().isEmpty());
+  }
+
+  private void setMaxMoveCount(int maxMoveCount) {
     operator.runCommand(
         MembershipCommand.newBuilder()
-            .setMoveSettings(MoveSettings.newBuilder().setMaxMoveCount(0)));
-    cluster.waitUntil(
-        "no move runs",
-        () ->
-            cluster
-                .getShardMap()
-                .listGroups()
-                .noneMatch(group -> Sharding.getPlacement(cluster.getMap(), group).hasMove()));
+            .setMoveSettings(MoveSettings.newBuilder().setMaxMoveCount(maxMoveCount)));
+  }
+
+  private List<Move> listMoves() {
+    return cluster
+        .getShardMap()
+        .listGroups()
+        .mapToObj(group -> Sharding.getPlacement(cluster.getMap(), group))
+        .filter(GroupPlacement::hasMove)
+        .map(GroupPlacement::getMove)
+        .toList();
+  }
+
+  private boolean addsDestroyedNode(Move move) {
+    return move.getAddedNodeIdsList().stream()
+        .filter(move.getTargetNodeIdsList()::contains)
+        .anyMatch(nodeId -> cluster.getNode(nodeId).isDestroyed());
   }
 
   /** Stops the load after a while if no copy of a shard could keep up with it. */

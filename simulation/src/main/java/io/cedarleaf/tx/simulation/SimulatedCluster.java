@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster {
   private static final long START_EPOCH_MICROS =
       Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
-  private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+  static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_SNAPSHOT_SECONDS = 300;
   private static final Duration REPORT_EXPIRY = Duration.ofMillis(1_300);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -207,10 +207,14 @@ public final class SimulatedCluster {
     }
   }
 
-  private boolean pollCondition(BooleanSupplier condition, Duration timeout) {
+  boolean pollCondition(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = events.getNowNanos() + timeout.toNanos();
+    return pollCondition(condition, () -> events.getNowNanos() > deadlineNanos);
+  }
+
+  boolean pollCondition(BooleanSupplier condition, BooleanSupplier isExpired) {
     while (!condition.getAsBoolean()) {
-      if (events.getNowNanos() > deadlineNanos) {
+      if (isExpired.getAsBoolean()) {
         return false;
       }
       runFor(POLL_INTERVAL);

@@ -90,16 +90,23 @@ public final class SimulatedOperator {
 
   /** Runs until the map stays unchanged, and every node and group agrees with it. */
   public void waitUntilSettled() {
-    cluster.waitUntil(
-        "the map is settled",
-        () -> {
-          if (!isSettled()) {
-            return false;
-          }
-          long version = cluster.getMap().getVersion();
-          cluster.runFor(STABLE_DURATION);
-          return cluster.getMap().getVersion() == version;
-        });
+    cluster.waitUntil("the map is settled", this::staysSettled);
+  }
+
+  /** Like waitUntilSettled, but the timeout applies to each move instead of their sum. */
+  void waitUntilSettledAfterMoves() {
+    if (!cluster.pollCondition(this::staysSettled, new MoveDeadline(cluster)::isExpired)) {
+      throw new SimulationFailure("timeout while waiting until the map is settled");
+    }
+  }
+
+  private boolean staysSettled() {
+    if (!isSettled()) {
+      return false;
+    }
+    long version = cluster.getMap().getVersion();
+    cluster.runFor(STABLE_DURATION);
+    return cluster.getMap().getVersion() == version;
   }
 
   boolean hasSpareNode() {

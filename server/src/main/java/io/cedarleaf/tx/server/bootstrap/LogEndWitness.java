@@ -2,7 +2,10 @@ package io.cedarleaf.tx.server.bootstrap;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Ticker;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.storage.wal.LogEnd;
@@ -32,10 +35,17 @@ public final class LogEndWitness {
   /** Divides a sector, so that no slot spans two. */
   private static final int SLOT_BYTES = 64;
 
+  /** A write to the page cache is this slow only now and then, unless the mount writes through. */
+  private static final long SLOW_WRITE_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int MAX_SLOW_WRITE_COUNT = 16;
+  private static final long SUSPENSION_NANOS = SECONDS.toNanos(60);
+
   private static final Logger logger = LoggerFactory.getLogger(LogEndWitness.class);
 
   private final Path file;
   private final int loopIndex;
+  private final Ticker ticker;
   private volatile @Nullable Increment increment;
 
   /** The callback of the running write, unless checkForStall has taken it. */
@@ -53,8 +63,17 @@ public final class LogEndWitness {
   /** The increment during which the last write has failed, or null if it has succeeded. */
   private @Nullable Increment failedIncrement;
 
-  LogEndWitness(Path counterFile, int loopIndex) {
+  /** The increment during which channel was opened. */
+  private @Nullable Increment channelIncrement;
+
+  /** The number of slow writes since the last fast one. */
+  private int slowWriteCount;
+
+  private long lastWriteEndNanos;
+
+  LogEndWitness(Path counterFile, int loopIndex, Ticker ticker) {
     file = resolveFile(counterFile);
+    this.ticker = ticker;
     this.loopIndex = loopIndex;
   }
 
@@ -89,18 +108,21 @@ public final class LogEndWitness {
 
   /**
    * Stores end, which must be durable, and then runs callback. Blocks, so call it off the loop, and
-   * only after the previous callback. It stores nothing while an earlier write is stalled.
+   * only after the previous callback. It stores nothing while an earlier write is stalled, and
+   * rarely while all writes are slow.
    */
   public void storeEnd(LogEnd end, Runnable callback) {
     Increment current = increment;
-    if (current == null || isWriting || current.equals(failedIncrement)) {
+    if (current == null || isWriting || current.equals(failedIncrement) || isSuspended()) {
       callback.run();
       return;
     }
     isWriting = true;
     writeCount.incrementAndGet();
     waitingCallback.set(callback);
+    long startNanos = ticker.read();
     writeSlot(current, end);
+    recordDuration(startNanos);
     Runnable remainingCallback = waitingCallback.getAndSet(null);
     isWriting = false;
     if (remainingCallback != null) {
@@ -139,10 +161,26 @@ public final class LogEndWitness {
     }
   }
 
+  private boolean isSuspended() {
+    return slowWriteCount >= MAX_SLOW_WRITE_COUNT
+        && ticker.read() - lastWriteEndNanos < SUSPENSION_NANOS;
+  }
+
+  private void recordDuration(long startNanos) {
+    lastWriteEndNanos = ticker.read();
+    slowWriteCount = lastWriteEndNanos - startNanos < SLOW_WRITE_NANOS ? 0 : slowWriteCount + 1;
+    if (slowWriteCount == MAX_SLOW_WRITE_COUNT) {
+      logger.warn(
+          "Writes of {} are slow, so loop={} continues without them. A copy of the data directory from just before a kill will not be recognized",
+          file,
+          loopIndex);
+    }
+  }
+
   /** A read-only directory or a full disk must not stop the node. */
   private void writeSlot(Increment current, LogEnd end) {
     try {
-      FileChannel target = openChannel();
+      FileChannel target = openChannel(current);
       ByteBuffer slot = ByteBuffer.wrap(encodeSlot(current, end));
       while (target != null && slot.hasRemaining()) {
         // mutation rollback-log-end-write: replace statement with `slot.get();`
@@ -160,17 +198,27 @@ public final class LogEndWitness {
     }
   }
 
-  /** Returns null after close. */
-  private @Nullable FileChannel openChannel() throws IOException {
+  /**
+   * Returns null after close. Each increment opens the file again, since it may have been deleted
+   * or replaced.
+   */
+  private @Nullable FileChannel openChannel(Increment current) throws IOException {
+    FileChannel previous;
     synchronized (this) {
-      if (isClosed || channel != null) {
+      if (isClosed || current.equals(channelIncrement)) {
         return isClosed ? null : channel;
       }
+      previous = channel;
+      channel = null;
+    }
+    if (previous != null) {
+      closeChannel(previous);
     }
     FileChannel opened = FileChannel.open(file, CREATE, WRITE);
     synchronized (this) {
       if (!isClosed) {
         channel = opened;
+        channelIncrement = current;
         return opened;
       }
     }

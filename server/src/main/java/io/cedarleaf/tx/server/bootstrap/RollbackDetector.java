@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Ticker;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -187,7 +188,7 @@ public final class RollbackDetector implements Closeable {
     witnessPathFile = dataDirectory.resolve(WITNESS_PATH_FILE);
     logEndWitnesses =
         IntStream.range(0, logs.size())
-            .mapToObj(loopIndex -> new LogEndWitness(witnessFile, loopIndex))
+            .mapToObj(loopIndex -> new LogEndWitness(witnessFile, loopIndex, Ticker.systemTicker()))
             .toList();
   }
 

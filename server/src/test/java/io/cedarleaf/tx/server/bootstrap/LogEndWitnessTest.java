@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.cedarleaf.tx.storage.wal.LogEnd;
 import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -30,6 +31,17 @@ class LogEndWitnessTest {
 
   private final AtomicInteger callbackCount = new AtomicInteger();
 
+  private long nowNanos;
+  private Duration readDuration = Duration.ZERO;
+  private final Ticker ticker =
+      new Ticker() {
+        @Override
+        public long read() {
+          nowNanos += readDuration.toNanos();
+          return nowNanos;
+        }
+      };
+
   @TempDir private Path directory;
   private Path file;
   private LogEndWitness witness;
@@ -37,7 +49,7 @@ class LogEndWitnessTest {
   @BeforeEach
   void createWitness() {
     file = directory.resolve("node.log-ends");
-    witness = new LogEndWitness(directory.resolve("node.counter"), LOOP_INDEX);
+    witness = new LogEndWitness(directory.resolve("node.counter"), LOOP_INDEX, ticker);
     witness.startIncrement(LOG_ID, COUNTER_VALUE);
   }
 
@@ -63,6 +75,31 @@ class LogEndWitnessTest {
     assertThat(readEnd(LOOP_INDEX, LOG_ID + 1, COUNTER_VALUE)).isEqualTo(LogEnd.ZERO);
     assertThat(readEnd(LOOP_INDEX - 1, LOG_ID, COUNTER_VALUE)).isEqualTo(LogEnd.ZERO);
     assertThat(readEnd(LOOP_INDEX + 1, LOG_ID, COUNTER_VALUE)).isEqualTo(LogEnd.ZERO);
+  }
+
+  @Test
+  void createsADeletedFileAgainAtTheNextIncrement() throws IOException {
+    witness.storeEnd(END, () -> {});
+    Files.delete(file);
+
+    witness.startIncrement(LOG_ID, COUNTER_VALUE + 1);
+    witness.storeEnd(END, () -> {});
+
+    assertThat(file).exists();
+    assertThat(readEnd(LOOP_INDEX, LOG_ID, COUNTER_VALUE + 1)).isEqualTo(END);
+  }
+
+  @Test
+  void suspendsItsWritesOnlyWhileAllAreSlow() {
+    assertThat(countStoredEnds(15, Duration.ofMillis(100))).isEqualTo(15);
+    assertThat(countStoredEnds(1, Duration.ZERO)).isEqualTo(1);
+    assertThat(countStoredEnds(30, Duration.ofMillis(100))).isEqualTo(16);
+
+    nowNanos += Duration.ofSeconds(60).toNanos();
+    assertThat(countStoredEnds(30, Duration.ofMillis(100))).isEqualTo(1);
+    nowNanos += Duration.ofSeconds(60).toNanos();
+    assertThat(countStoredEnds(30, Duration.ZERO)).isEqualTo(30);
+    assertThat(callbackCount).hasValue(106);
   }
 
   /** A directory cannot be opened for writing. */
@@ -109,6 +146,17 @@ class LogEndWitnessTest {
 
     assertThat(witness.isWriting()).isFalse();
     assertThat(callbackCount).hasValue(2);
+  }
+
+  private int countStoredEnds(int frameCount, Duration writeDuration) {
+    readDuration = writeDuration;
+    int storedCount = 0;
+    for (int index = 0; index < frameCount; index++) {
+      var end = new LogEnd(3, callbackCount.get() + 1L);
+      witness.storeEnd(end, callbackCount::incrementAndGet);
+      storedCount += end.equals(readEnd(LOOP_INDEX, LOG_ID, COUNTER_VALUE)) ? 1 : 0;
+    }
+    return storedCount;
   }
 
   private LogEnd readEnd(int loopIndex, long logId, long counterValue) {

@@ -68,6 +68,7 @@ test("the commands refuse an ID with a trailing carriage return", async () => {
   for (const commandArguments of [
     ["add", key.partition, "--delta=1", `--id=${id}\r`],
     ["txn", `${id}\r`, "--status"],
+    ["txn", `\uFEFF${id}`, "--status"],
   ]) {
     await assert.rejects(runDataCommand(...commandArguments), /white space/);
   }

@@ -65,10 +65,6 @@ class StarvedLeaderTest extends ScriptedTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "placement-starved-loop",
-      rule =
-          "A loop that gets far less CPU time than a peer hands over its leaders before it is overloaded.")
   void movesAllLeadersAtALightLoadAndThenRests() {
     int saveRate = (int) (0.02 * capacity);
     stealCpu(0.4);
@@ -79,6 +75,20 @@ class StarvedLeaderTest extends ScriptedTest {
 
     assertThat(cluster.getGroups()).noneMatch(group -> cluster.waitForLeader(group) == starvedId);
     assertThat(cluster.getEventCounts()).containsEntry("leadership_started", electionCount);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "placement-starved-loop",
+      rule =
+          "A loop that gets far less CPU time than a peer hands over its leaders before it is overloaded.")
+  void movesAllLeadersOfAStarvedNodeThatDoesNotCountAsSlow() {
+    stealCpu(0.35);
+    load.runPhase((int) (0.02 * capacity), 10_000);
+    load.waitUntilIdle();
+
+    assertThat(cluster.getEventCounts()).containsEntry("slowness_detected", 0L);
+    assertThat(cluster.getGroups()).noneMatch(group -> cluster.waitForLeader(group) == starvedId);
   }
 
   private void stealCpu(double share) {

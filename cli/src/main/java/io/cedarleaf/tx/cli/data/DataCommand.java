@@ -90,9 +90,9 @@ public abstract class DataCommand implements Callable<Integer> {
 
   /** Refuses outer white space, as from a file with CRLF, since it would select another ID. */
   static TransactionId parseIdArgument(String text) {
-    if (!text.equals(text.strip())) {
+    if (!text.equals(text.strip()) || text.startsWith("\uFEFF")) {
       throw createInvalid(
-          "the transaction ID begins or ends with white space, such as a carriage return; remove it");
+          "the transaction ID begins or ends with white space, such as a carriage return or a byte order mark; remove it");
     }
     return TransactionIds.parseId(text);
   }

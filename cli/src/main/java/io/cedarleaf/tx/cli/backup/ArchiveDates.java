@@ -35,6 +35,9 @@ final class ArchiveDates {
   /** The cluster's latest history. Read by the pruner's thread. */
   private volatile Lifetimes lifetimes = new Lifetimes(ClockHistory.getDefaultInstance(), 0);
 
+  /** For the metrics. Unlike lifetimes, it depends on no write to the archive. */
+  private volatile DateCorrection latestCorrection = DateCorrection.getDefaultInstance();
+
   private ClockHistory writtenHistory = ClockHistory.getDefaultInstance();
 
   /** Returns null if the cluster has had no history. */
@@ -98,6 +101,7 @@ final class ArchiveDates {
 
   /** Adds what is new in state, the reply to a describe request, to target. */
   void recordHistory(Target target, MaintenanceState state) throws IOException {
+    setLatestCorrection(state.getClockHistory());
     List<DateCorrection> recorded = lifetimes.history().getCorrectionsList();
     for (DateCorrection correction : state.getClockHistory().getCorrectionsList()) {
       if (!recorded.contains(correction)) {
@@ -124,11 +128,30 @@ final class ArchiveDates {
         .findMaxTimestamp(age);
   }
 
+  /** Takes the latest correction from target, unless one is known. */
+  void loadCorrection(Target target) {
+    if (!latestCorrection.equals(DateCorrection.getDefaultInstance())) {
+      return;
+    }
+    try {
+      ClockHistory history = readHistory(target);
+      if (history != null) {
+        setLatestCorrection(history);
+      }
+    } catch (IOException | CommandException _) {
+      // The backup must continue, because recordHistory replaces a damaged file.
+    }
+  }
+
+  private void setLatestCorrection(ClockHistory history) {
+    if (history.getCorrectionsCount() > 0) {
+      latestCorrection = history.getCorrectionsList().getLast();
+    }
+  }
+
   /** Returns timestamps without their lead over the cluster's clocks. */
   Range<Long> removeLead(Range<Long> timestamps) {
-    List<DateCorrection> corrections = lifetimes.history().getCorrectionsList();
-    DateCorrection correction =
-        corrections.isEmpty() ? DateCorrection.getDefaultInstance() : corrections.getLast();
+    DateCorrection correction = latestCorrection;
     return Range.closed(
         TimestampDates.removeLead(correction, timestamps.lowerEndpoint()),
         TimestampDates.removeLead(correction, timestamps.upperEndpoint()));

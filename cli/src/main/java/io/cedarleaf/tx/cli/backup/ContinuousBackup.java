@@ -199,6 +199,7 @@ final class ContinuousBackup {
       durableTimestamp = 1;
       refusedTimestamp = 0;
     }
+    dates.loadCorrection(archive.target());
     ArchiveContent content = view.refreshContent(archive);
     // Pruning keeps the newest change file.
     if (content.getChangeEnd() != 0 || content.getExpectedChangeEnd() == 0) {

@@ -1,10 +1,11 @@
 package io.cedarleaf.tx.cli.backup;
 
 import com.google.common.base.Throwables;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.util.Arrays;
@@ -27,6 +28,9 @@ final class S3ReplyInterceptor implements ExecutionInterceptor {
   private static final ExecutionAttribute<Boolean> IS_TRANSMITTED =
       new ExecutionAttribute<>("cedartx.isTransmitted");
 
+  /** Exceeds the size of a store's error message. */
+  private static final int MAX_ERROR_BYTES = 64 << 10;
+
   /** A suppressed exception, because an interceptor may not change the class of a failure. */
   private static final class InvalidReplyMark extends Exception {
     private static final long serialVersionUID = 1;
@@ -43,27 +47,33 @@ final class S3ReplyInterceptor implements ExecutionInterceptor {
     attributes.putAttribute(IS_TRANSMITTED, true);
   }
 
-  /** The HTTP client takes a reply that ends within its header for one with an empty body. */
+  /**
+   * The HTTP client takes a reply that ends within its header for one with an empty body. The SDK
+   * ignores the truncation of an error's body, which alone tells a missing file from a refusal.
+   */
   @Override
   public Optional<InputStream> modifyHttpResponseContent(
       Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
     SdkHttpResponse reply = context.httpResponse();
+    boolean isNotFound = reply.statusCode() == HttpURLConnection.HTTP_NOT_FOUND;
+    boolean hasLength =
+        reply.firstMatchingHeader("Content-Length").orElse("").matches("\\d+")
+            || reply
+                .firstMatchingHeader("Transfer-Encoding")
+                .orElse("")
+                .equalsIgnoreCase("chunked");
     if (context.httpRequest().method() != SdkHttpMethod.GET
-        || !reply.isSuccessful()
-        || reply.firstMatchingHeader("Content-Length").orElse("").matches("\\d+")
-        || reply.firstMatchingHeader("Transfer-Encoding").orElse("").equalsIgnoreCase("chunked")) {
+        || (!isNotFound && (hasLength || !reply.isSuccessful()))) {
       return context.responseBody();
     }
-    var body =
-        new PushbackInputStream(context.responseBody().orElse(InputStream.nullInputStream()));
+    InputStream body = context.responseBody().orElse(InputStream.nullInputStream());
     try {
-      int firstByte = body.read();
-      if (firstByte < 0) {
+      byte[] prefix = body.readNBytes(isNotFound ? MAX_ERROR_BYTES : 1);
+      if (prefix.length == 0 && !hasLength) {
         body.close();
         throw new EOFException("the reply has neither a length nor a body");
       }
-      body.unread(firstByte);
-      return Optional.of(body);
+      return Optional.of(new SequenceInputStream(new ByteArrayInputStream(prefix), body));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

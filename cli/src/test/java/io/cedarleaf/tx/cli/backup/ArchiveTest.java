@@ -957,6 +957,31 @@ class ArchiveTest {
   }
 
   @Test
+  void backupKnowsTheLeadWithoutAnyWriteToTheArchive() throws Exception {
+    var state = MaintenanceState.newBuilder().setLifetimeTimestamp(105);
+    state.getClockHistoryBuilder().addCorrectionsBuilder().setTimestamp(102).setLeadInterval(50);
+    var fullDisk =
+        new InterceptedTarget(
+            archive.target(),
+            (_, _) -> {
+              throw new IOException("No space left on device");
+            });
+    var running = new ArchiveDates();
+    assertThatThrownBy(() -> running.recordHistory(fullDisk, state.build()))
+        .isInstanceOf(IOException.class);
+    assertThat(running.removeLead(Range.singleton(102L))).isEqualTo(Range.singleton(52L));
+
+    running.recordHistory(archive.target(), state.build());
+    var restarted = new ArchiveDates();
+    restarted.loadCorrection(archive.target());
+    assertThat(restarted.removeLead(Range.singleton(102L))).isEqualTo(Range.singleton(52L));
+
+    archive.target().writeFile("dates/history", "damaged");
+    assertThatCode(() -> new ArchiveDates().loadCorrection(archive.target()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void metricsOfBackupAndStandbyGetTheLeadOfTheTimestamps() throws Exception {
     runOnNewCluster(
         connection -> {

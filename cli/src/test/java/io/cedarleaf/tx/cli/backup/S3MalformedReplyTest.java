@@ -83,6 +83,22 @@ class S3MalformedReplyTest {
   }
 
   @Test
+  void onlyATruncatedNotFoundIsAnOutage() throws IOException {
+    String prefix = "HTTP/1.1 404 Not Found\r\nConnection: close\r\n";
+    String body = "<Error><Code>NoSuchKey</Code></Error>";
+    String header = prefix + "Content-Length: " + body.length() + "\r\n\r\n";
+    reply = prefix + "Content-Le";
+    assertOutageOfDownloads();
+    reply = header + "<Error><Co";
+    assertOutageOfDownloads();
+
+    reply = header + body;
+    assertThat(target.readFile("file", 100)).isNull();
+    reply = prefix + "Content-Length: 0\r\n\r\n";
+    assertThatThrownBy(target::listFiles).isNotInstanceOf(S3Target.OutageException.class);
+  }
+
+  @Test
   void listingWithoutAKeyIsAnIoError() {
     reply = SUCCESS_PREFIX + "\r\n<a><Contents><b/></Contents></a>";
 

@@ -483,7 +483,7 @@ class MoveHealthTest extends ScriptedTest {
     assertThat(values).as("the number of records").hasSize(1);
     KnownBug.expectFailure(
         "L25",
-        "the committed note",
+        "[\"\"]",
         () -> assertThat(values).as("the committed note").containsExactly(VALUE.toStringUtf8()));
   }
 

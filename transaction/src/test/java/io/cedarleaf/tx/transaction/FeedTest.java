@@ -39,6 +39,7 @@ import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -86,6 +87,23 @@ class FeedTest extends Scenario {
     request.setPosition(FeedPosition.START);
     assertThat(startPage().awaitResponse().getRefusal().getCode())
         .isEqualTo(RefusalCode.FEED_EXPIRED);
+  }
+
+  @Test
+  void readsAPartWithoutAPositionWhileAnUnrelatedShardIsDown() {
+    options.setPartCount(TestCluster.SHARD_COUNT);
+    createFeed();
+    request.setPart(HOME);
+    String storedPosition = readPage().getPosition();
+    participant.holdConfirmations();
+    request.setPosition(storedPosition);
+    assertThat(startPage().awaitResponse().hasFeedPage()).isTrue();
+
+    request.clearPosition();
+    RefusalCode code = startPage().awaitResponse().getRefusal().getCode();
+
+    KnownBug.expectFailure(
+        "H1032", "UNAVAILABLE", () -> assertThat(code.getNumber()).as(code.name()).isZero());
   }
 
   @Test

@@ -40,6 +40,17 @@ One full run at `98b1d7a6` took 513 s with `--jobs 10`, after a build of 34 s, a
 | `transaction-stale-retry` | It survived, although it was detected just before. A new retry after a data loss also covered the test's reads, so the flag that the mutant cleared no longer mattered. Its marker still applied, as its patch would have. | The marker now removes the retry of a stale snapshot itself. |
 | `storage-compaction-no-space` | Its scenario passed in 1 of 16 runs. Without the listener, RocksDB recovers by itself, but a flush during the recovery fails as the test expected. In that run, flushes succeeded again after 993 ms. | The scenario also requires that flushes keep failing for 4 s. |
 
+## The full run before 0.9.0
+
+At `51202134`, 1,118 of 1,126 mutants were detected, in 3,808 s with `--jobs 4` on a busy machine. All eight survivors were tests that a change elsewhere had emptied, which CI's 40 recent mutants cannot find. Each is now detected.
+
+| Mutant | Why it survived | Repair |
+|---|---|---|
+| Five of `repair-salvage-*` | Since cluster version 2, a new cluster flushes within a second to store its version. That put the test's value into the store, so no log had to be searched | `LastCopyTest` writes after that flush |
+| `upgrade-dropped-format` | The same flush wrote a checkpoint, whose own check stopped the node | A new case starts at version 1. The old one stays, for the checkpoint |
+| `placement-starved-loop` | The node now also counts as slow in that test, which moves its leaders too | A new case has less steal, and asserts that no node counts as slow |
+| `flow-credits-of-backlog` | The test compares the goodput with a capacity that it measures, and the mutant lowers both: 1,605 and 1,481 saves/s, against 1,879 and 1,977 | The annotation moved to the test of a power cut's backlog, which fails without the rule |
+
 ## CI
 
 `bin/test` runs the 40 mutants whose source or test file changed last, ordered by the history and then by name. That needs no base branch and no date, so a clone of one commit always selects the same ones. The first finding above is the case that this is for: the change and the marker were in one file. It omits the tests that use real time, because the second finding shows that a correct test may detect its mutant only usually. At the time limit the remaining mutants are reported as skipped, so the speed of a machine cannot fail the run.

@@ -124,6 +124,7 @@ class LastCopyTest extends ScriptedTest {
       throws IOException {
     this.hasContentHashes = hasContentHashes;
     startCluster(3, 2);
+    waitForFirstFlush();
     writeValue(homeShard, ITEM);
     cluster.runFor(SECOND);
     cluster.getNode(2).kill();
@@ -282,6 +283,7 @@ class LastCopyTest extends ScriptedTest {
 
   private void loseValueExceptInAStagedStep(boolean isFlushed) throws IOException {
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
+    waitForFirstFlush();
     Request commit = stageValue();
     cluster.runFor(isFlushed ? FLUSH_TIME : SECOND);
     cluster.getNode(2).kill();
@@ -301,6 +303,7 @@ class LastCopyTest extends ScriptedTest {
       throws IOException {
     this.hasContentHashes = hasContentHashes;
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
+    waitForFirstFlush();
     var maintenance = new MaintenanceClient(cluster);
     long snapshot = cluster.waitFor(maintenance.fetchTimestamp());
     ByteString value = ByteString.copyFromUtf8(createValue(ITEM));
@@ -626,6 +629,11 @@ class LastCopyTest extends ScriptedTest {
 
     assertThat(readValue().getRefusal().getCode()).isEqualTo(RefusalCode.VALUE_LOST);
     writeValue(0, ITEM);
+  }
+
+  /** A new cluster flushes early to store its version, which would take a value out of the log. */
+  private void waitForFirstFlush() {
+    cluster.runFor(Duration.ofSeconds(5));
   }
 
   private void writeBothValues() {

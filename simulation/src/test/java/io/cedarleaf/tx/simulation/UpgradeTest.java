@@ -198,6 +198,26 @@ class UpgradeTest extends ScriptedTest {
       name = "upgrade-dropped-format",
       rule = "A release applies no entry of a version that it has dropped.")
   void stopsAtAnEntryOfADroppedVersion() {
+    // Version 1 is never raised to, so no early flush puts a checkpoint before the entries.
+    startUnfinalizedCluster(ClusterConfig.create(4, 1));
+    operator = new SimulatedOperator(cluster);
+    retainAllEntries();
+    NodeDisk oldCopy = commitAndCopyDisk();
+    assertThat(operator.finalizeUpgrade()).isInstanceOf(CommandOutcome.Applied.class);
+    cluster.runFor(SETTLING_DURATION);
+    var completedMap = cluster.getMap().toBuilder();
+    completedMap.getVersionsBuilder().setCompleted(OLD_VERSION);
+
+    MessageRule mapDelay =
+        startWithoutMap(oldCopy.withMap(completedMap.build()), () -> new TestRelease(OLD_VERSION));
+
+    assertThat(cluster.getNode(SHARD_NODE_ID).isRunning()).isFalse();
+    assertThat(cluster.describeRun()).contains("group 0 has data of cluster version 1");
+    mapDelay.stop();
+  }
+
+  @Test
+  void stopsAtACheckpointOfADroppedVersion() {
     startFourNodes();
     retainAllEntries();
     NodeDisk oldCopy = commitAndCopyDisk();

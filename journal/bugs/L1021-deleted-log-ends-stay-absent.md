@@ -6,6 +6,6 @@
 
 **Cause.** `LogEndWitness` kept its first descriptor, and so wrote to the deleted file. The counter is opened by its path each time.
 
-**Fix.** The first write of each increment opens the file again. That also follows a replaced file or a new mount. It costs a loop up to four opens a second.
+**Fix.** After each increment, the counter's thread checks that the path still names the open file, and otherwise the next write opens it again. That also follows a replaced file or a new mount. The first fix reopened it at every increment, which caused [P1040](P1040-reopening-delays-commits.md).
 
-**Test.** `LogEndWitnessTest#createsADeletedFileAgainAtTheNextIncrement`. The tester's script passes.
+**Test.** `LogEndWitnessTest#createsADeletedFileAgainOnlyAfterACheck`. The tester's script passes.

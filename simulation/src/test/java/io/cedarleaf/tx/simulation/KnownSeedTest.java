@@ -10,4 +10,9 @@ class KnownSeedTest {
   void followerWithDivergentLogCatchesUp() {
     assertThat(Simulation.runSeed(99_602).failure()).isNull();
   }
+
+  @Test
+  void damagedReplicaAcceptsSnapshotAtIndexZeroAfterAnUpgrade() {
+    assertThat(Simulation.runSeed(21_813).failure()).isNull();
+  }
 }

@@ -12,7 +12,9 @@ import io.cedarleaf.tx.storage.wal.LogEnd;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -63,8 +65,10 @@ public final class LogEndWitness {
   /** The increment during which the last write has failed, or null if it has succeeded. */
   private @Nullable Increment failedIncrement;
 
-  /** The increment during which channel was opened. */
-  private @Nullable Increment channelIncrement;
+  /** Identifies the file that channel writes to. */
+  private volatile @Nullable Object channelFileKey;
+
+  private volatile boolean needsReopening;
 
   /** The number of slow writes since the last fast one. */
   private int slowWriteCount;
@@ -152,6 +156,14 @@ public final class LogEndWitness {
     checkedWriteCount = count;
   }
 
+  /** Makes the next write open the file again if it was deleted or replaced. May block. */
+  void checkForReplacement() {
+    Object fileKey = readFileKey();
+    if (fileKey == null || !fileKey.equals(channelFileKey)) {
+      needsReopening = true;
+    }
+  }
+
   /** Closes the file on another thread, since that waits for a stalled write. */
   synchronized void close() {
     isClosed = true;
@@ -180,7 +192,7 @@ public final class LogEndWitness {
   /** A read-only directory or a full disk must not stop the node. */
   private void writeSlot(Increment current, LogEnd end) {
     try {
-      FileChannel target = openChannel(current);
+      FileChannel target = openChannel();
       ByteBuffer slot = ByteBuffer.wrap(encodeSlot(current, end));
       while (target != null && slot.hasRemaining()) {
         // mutation rollback-log-end-write: replace statement with `slot.get();`
@@ -198,14 +210,11 @@ public final class LogEndWitness {
     }
   }
 
-  /**
-   * Returns null after close. Each increment opens the file again, since it may have been deleted
-   * or replaced.
-   */
-  private @Nullable FileChannel openChannel(Increment current) throws IOException {
+  /** Returns null after close. */
+  private @Nullable FileChannel openChannel() throws IOException {
     FileChannel previous;
     synchronized (this) {
-      if (isClosed || current.equals(channelIncrement)) {
+      if (isClosed || (channel != null && !needsReopening)) {
         return isClosed ? null : channel;
       }
       previous = channel;
@@ -214,16 +223,26 @@ public final class LogEndWitness {
     if (previous != null) {
       closeChannel(previous);
     }
+    needsReopening = false;
     FileChannel opened = FileChannel.open(file, CREATE, WRITE);
+    channelFileKey = readFileKey();
     synchronized (this) {
       if (!isClosed) {
         channel = opened;
-        channelIncrement = current;
         return opened;
       }
     }
     closeChannel(opened);
     return null;
+  }
+
+  /** Returns null if the file is absent or unreadable. */
+  private @Nullable Object readFileKey() {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private void closeChannel(FileChannel opened) {

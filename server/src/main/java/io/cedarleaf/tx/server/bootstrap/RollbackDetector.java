@@ -536,6 +536,7 @@ public final class RollbackDetector implements Closeable {
         witnessExecutor.submit(
             () -> {
               writeCounter(witnessFile, bytes);
+              logEndWitnesses.forEach(LogEndWitness::checkForReplacement);
               return null;
             });
     // mutation rollback-stalled-witness: replace `timeout.toMillis()` with `Long.MAX_VALUE`

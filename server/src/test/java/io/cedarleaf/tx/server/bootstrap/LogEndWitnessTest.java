@@ -78,11 +78,14 @@ class LogEndWitnessTest {
   }
 
   @Test
-  void createsADeletedFileAgainAtTheNextIncrement() throws IOException {
+  void createsADeletedFileAgainOnlyAfterACheck() throws IOException {
     witness.storeEnd(END, () -> {});
     Files.delete(file);
 
     witness.startIncrement(LOG_ID, COUNTER_VALUE + 1);
+    witness.storeEnd(END, () -> {});
+    assertThat(file).as("the file before the check").doesNotExist();
+    witness.checkForReplacement();
     witness.storeEnd(END, () -> {});
 
     assertThat(file).exists();

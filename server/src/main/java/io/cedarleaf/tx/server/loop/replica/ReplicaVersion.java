@@ -51,8 +51,10 @@ public final class ReplicaVersion {
   /** A snapshot of a later version must wait until the loop has converted its files. */
   public boolean acceptsSnapshot(SnapshotMetadata metadata) {
     int version = extractVersion(metadata.getMembership());
+    // A snapshot at index 0 has no rows in any format.
+    boolean isSupported = version >= getMinVersion() || metadata.getIndex() == 0;
     // mutation upgrade-snapshot-gate: replace `version <= context.getFileVersion()` with `true`
-    return version <= context.getFileVersion() && version >= getMinVersion();
+    return version <= context.getFileVersion() && isSupported;
   }
 
   int getAppliedVersion() {

@@ -208,6 +208,23 @@ class MemoryErrorTest extends Scenario {
         });
   }
 
+  @Test
+  void stopsBeforeTheAlteredDeltaOfAnAbortIsSubtracted() throws ReflectiveOperationException {
+    Filter replies = holdValidatedReplies(PARTICIPANT);
+    startCommit(id, add(KEY, 4));
+    cluster.runUntilIdle();
+
+    alterField(participant.getLeader().stateMachine, KeyUse.class, "delta");
+
+    assertStops(
+        "an intent's delta",
+        () -> {
+          startAbort().awaitResponse();
+          replies.release();
+          assertDrained();
+        });
+  }
+
   @ParameterizedTest(name = "isRead={0}")
   @ValueSource(booleans = {false, true})
   @DetectsMutation(

@@ -50,6 +50,12 @@ final class ImportBatch {
   private static final Range<Duration> EXPIRY_DELAYS =
       Range.closed(Duration.ofSeconds(-1), Duration.ofMinutes(1));
 
+  /** After a slower commit, its values with a time to live are written again with a shorter one. */
+  private static final Duration MAX_COMMIT_DURATION = Duration.ofSeconds(3);
+
+  /** Ends those rewrites on a cluster whose commits are all slow. */
+  private static final int MAX_REWRITE_COUNT = 2;
+
   /** What to do with a key that holds other content. */
   enum Action {
     FAIL,
@@ -162,10 +168,16 @@ final class ImportBatch {
   void commitLines(Progress progress) throws InterruptedException {
     removeExpiredWrites();
     long progressNanos = System.nanoTime();
+    int slowCommitCount = 0;
     while (!writes.isEmpty()) {
+      long startNanos = System.nanoTime();
       Outcome outcome = commitWrites();
       if (outcome.getStatus() == TransactionStatus.COMMITTED) {
-        advanceWrites(Versions.ofTimestamp(outcome.getCommitTimestamp()));
+        boolean isSlow = System.nanoTime() - startNanos > MAX_COMMIT_DURATION.toNanos();
+        slowCommitCount += isSlow ? 1 : 0;
+        advanceWrites(
+            Versions.ofTimestamp(outcome.getCommitTimestamp()),
+            isSlow && slowCommitCount <= MAX_REWRITE_COUNT);
         progressNanos = System.nanoTime();
         continue;
       }
@@ -213,12 +225,14 @@ final class ImportBatch {
     return ClusterConnection.requireAccepted(describeWrites(writes), response).getOutcome();
   }
 
-  private void advanceWrites(Version version) {
+  private void advanceWrites(Version version, boolean rewritesExpiringValues) {
     var remaining = new ArrayList<Write>();
     for (Write write : writes) {
       int endIndex = write.findEndIndex();
       if (endIndex < write.line.content().getEntriesCount()) {
         remaining.add(new Write(write.line, version, endIndex));
+      } else if (rewritesExpiringValues && write.line.content().getExpiresAt() != 0) {
+        remaining.add(new Write(write.line, version, 0));
       } else {
         counts.written.increment();
       }

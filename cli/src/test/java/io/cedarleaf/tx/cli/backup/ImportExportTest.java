@@ -9,11 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.cli.backup.BackupFixture.Result;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.CedartxClient;
@@ -21,6 +24,7 @@ import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.IdExpiredException;
 import io.cedarleaf.tx.server.json.JsonRecords;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -37,6 +41,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -385,6 +390,42 @@ class ImportExportTest {
       }
     }
     assertThat(readValue("busy")).isEqualTo("-7");
+  }
+
+  @Test
+  void shortensTheTimeToLiveAfterADelayedCommit() throws Exception {
+    Key key = Steps.key("delayed", "");
+    var isDelayed = new AtomicBoolean();
+    ClientOptions options =
+        cluster
+            .createClientOptions()
+            .withInterceptor(
+                (request, next) -> {
+                  if (request.hasCommit() && !isDelayed.getAndSet(true)) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6));
+                  }
+                  return next.apply(request);
+                });
+    try (var connection = new ClusterConnection(options, Duration.ofSeconds(60), 1);
+        var progress = new Progress(new PrintWriter(Writer.nullWriter()), "import", 0)) {
+      var counts = new ImportBatch.Counts();
+      var batch =
+          new ImportBatch(
+              connection, new ImportClock(connection), ImportBatch.Action.FAIL, counts, 1 << 20);
+      long expiresAt = connection.fetchTimestamp() + Timestamps.toInterval(Duration.ofHours(1));
+      var content =
+          KeyRecord.newBuilder().setKey(key).setKind(RecordKind.VALUE).setExpiresAt(expiresAt);
+      assertThat(batch.tryAddLine(new JsonRecords.Line(1, content.build()))).isTrue();
+
+      batch.commitLines(progress);
+
+      var read = Request.newBuilder().setRead(ReadRequest.newBuilder().addKeys(key));
+      KeyRecord stored = connection.execute(read.build()).getReadResult().getRecords(0);
+      assertThat(stored.getExpiresAt() - stored.getVersion().getTimestamp())
+          .isPositive()
+          .isLessThan(Timestamps.toInterval(Duration.ofHours(1).minusSeconds(4)));
+      assertThat(counts.written.sum()).isOne();
+    }
   }
 
   private static Path writeFile(String text) throws IOException {

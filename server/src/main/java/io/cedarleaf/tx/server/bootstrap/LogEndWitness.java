@@ -65,7 +65,7 @@ public final class LogEndWitness {
   /** The increment during which the last write has failed, or null if it has succeeded. */
   private @Nullable Increment failedIncrement;
 
-  /** Identifies the file that channel writes to. */
+  /** Identifies what the path named just before channel was opened. */
   private volatile @Nullable Object channelFileKey;
 
   private volatile boolean needsReopening;
@@ -224,8 +224,9 @@ public final class LogEndWitness {
       closeChannel(previous);
     }
     needsReopening = false;
-    FileChannel opened = FileChannel.open(file, CREATE, WRITE);
+    // A key that is read after the open could belong to a replacement of the opened file.
     channelFileKey = readFileKey();
+    FileChannel opened = FileChannel.open(file, CREATE, WRITE);
     synchronized (this) {
       if (!isClosed) {
         channel = opened;

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,6 +150,30 @@ class LogEndWitnessTest {
 
     assertThat(witness.isWriting()).isFalse();
     assertThat(callbackCount).hasValue(2);
+  }
+
+  /** The file is a named pipe at first, so that its open blocks during the replacement. */
+  @Test
+  void followsAFileThatIsReplacedDuringItsOpen() throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    Thread writer = Thread.ofPlatform().daemon().start(() -> witness.storeEnd(END, () -> {}));
+    Conditions.waitUntil(
+        "the writer is inside the open",
+        Duration.ofSeconds(30),
+        () ->
+            Arrays.stream(writer.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("open0")));
+    Path pipe = Files.move(file, directory.resolve("pipe"));
+    Files.write(file, new byte[0]);
+    try (var _ = FileChannel.open(pipe, READ, WRITE)) {
+      writer.join();
+    }
+
+    witness.startIncrement(LOG_ID, COUNTER_VALUE + 1);
+    witness.checkForReplacement();
+    witness.storeEnd(END, () -> {});
+
+    assertThat(readEnd(LOOP_INDEX, LOG_ID, COUNTER_VALUE + 1)).isEqualTo(END);
   }
 
   private int countStoredEnds(int frameCount, Duration writeDuration) {

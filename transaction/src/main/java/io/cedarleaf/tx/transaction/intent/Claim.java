@@ -61,7 +61,8 @@ public class Claim {
     }
 
     /**
-     * Throws if delta was altered in memory. A fold would store the wrong total on all replicas.
+     * Throws if delta was altered in memory. A fold would store the wrong total on all replicas,
+     * and a wrong sum of pending deltas would defeat the bounds.
      */
     void verifyDelta() {
       // mutation transaction-delta-checksum: delete statement

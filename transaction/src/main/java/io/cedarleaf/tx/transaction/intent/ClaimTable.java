@@ -317,7 +317,6 @@ public final class ClaimTable {
     releaseClaim(intent);
     for (KeyUse use = intent.firstUse; use != null; use = use.next) {
       if (use.writtenKind != null) {
-        use.verifyDelta();
         use.key.applyWrite(use.writtenKind, use.delta, use.ttlInterval, commitTimestamp);
         foldCounter(use.key);
         leadership.recentWrites.recordWrite(use.key.key);

@@ -154,6 +154,7 @@ public final class KeyState {
   }
 
   private void countUse(KeyUse use, int sign) {
+    use.verifyDelta();
     checkCount += use.access == Access.CHECK ? sign : 0;
     addCount += use.access == Access.ADD ? sign : 0;
     appendCount += use.access == Access.APPEND ? sign : 0;

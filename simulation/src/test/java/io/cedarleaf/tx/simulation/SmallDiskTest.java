@@ -66,17 +66,14 @@ class SmallDiskTest extends ScriptedTest {
 
     assertThat(overwriteNotes(notesPerSecond, /* seconds= */ 240)).isEmpty();
 
-    var page =
-        MaintenanceRequest.newBuilder()
-            .setReadPage(PageRequest.newBuilder().setPinId(pinId).setSizeBytes(1));
-    Response response = cluster.waitFor(new MaintenanceClient(cluster).sendToShard(0, page));
+    Response response = readPage(pinId);
     KnownBug.expectFailure(
         "H332",
         "SNAPSHOT_EXPIRED",
         () -> assertThat(response.hasBackupPage()).as("%s", response).isTrue());
   }
 
-  /** The loop writes about 16 KB a second, which its write rate counts as none. */
+  /** The loop writes about 16 KB a second, which its pacers count as idle. */
   @Test
   void refusesNoSaveOfALightLoadBesideAnOldPin() {
     int notesPerSecond = 4;
@@ -84,9 +81,22 @@ class SmallDiskTest extends ScriptedTest {
     limitCapacity(4_000_000);
     var _ = pinSnapshot();
 
-    Set<RefusalCode> codes = overwriteNotes(notesPerSecond, /* seconds= */ 300);
+    assertThat(overwriteNotes(notesPerSecond, /* seconds= */ 300)).isEmpty();
+  }
 
-    KnownBug.expectFailure("H1010", "DISK_FULL", () -> assertThat(codes).isEmpty());
+  /** The log entries of an idle cluster count as writes too, but stay far below the limit. */
+  @Test
+  void keepsAnOldPinOnAnIdleLowDisk() {
+    startWithNotes(/* shardCount= */ 1, /* notesPerShard= */ 800);
+    // The write rate lags behind the writes by a second.
+    cluster.runFor(SECOND.multipliedBy(5));
+    limitCapacity(SharedFileSystem.sumUsedBytes(cluster.getNode(0)) * 100 / 84);
+    TransactionId pinId = pinSnapshot();
+
+    cluster.runFor(Duration.ofMinutes(9));
+
+    Response response = readPage(pinId);
+    assertThat(response.hasBackupPage()).as("%s", response).isTrue();
   }
 
   private void startWithNotes(int shardCount, int notesPerShard) {
@@ -151,6 +161,13 @@ class SmallDiskTest extends ScriptedTest {
     MaintenanceClient.requireAccepted(
         cluster.waitFor(maintenance.sendToShard(0, MaintenanceRequest.newBuilder().setPin(pin))));
     return pin.getPinId();
+  }
+
+  private Response readPage(TransactionId pinId) {
+    var page =
+        MaintenanceRequest.newBuilder()
+            .setReadPage(PageRequest.newBuilder().setPinId(pinId).setSizeBytes(1));
+    return cluster.waitFor(new MaintenanceClient(cluster).sendToShard(0, page));
   }
 
   private void limitCapacity(long capacityBytes) {

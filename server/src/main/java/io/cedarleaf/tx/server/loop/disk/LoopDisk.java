@@ -129,18 +129,17 @@ public final class LoopDisk implements AutoCloseable {
 
   /** Must be called once per tick. */
   public void publishWriteRate() {
-    boolean hasLoad = catchUpPacer.isActive();
     double bytesPerSecond =
         context
             .getNodeResources()
             .writeRate()
-            .updateRate(context.getIdentity(), hasLoad ? catchUpPacer.getWriteRate() : 0);
+            .updateRate(context.getIdentity(), catchUpPacer.getWriteRate());
     spaceMonitor.recordWriteRate(bytesPerSecond);
     context
         .getBackgroundPacer()
         .recordTick(
             context.getTimer().getLagNanos(),
-            hasLoad ? bytesPerSecond : 0,
+            catchUpPacer.isActive() ? bytesPerSecond : 0,
             spaceMonitor.getRemainingSeconds());
   }
 

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.server.loop.context.LoopOptions;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -35,13 +34,10 @@ class GrowingVerificationTest extends ScriptedTest {
     writeUntil(() -> false, Duration.ofSeconds(2));
 
     cluster.getNode(RETURNING_ID).start();
-    writeUntil(cluster.getNode(RETURNING_ID)::isReady, Duration.ofMinutes(2));
-    boolean isReady = cluster.getNode(RETURNING_ID).isReady();
+    // Most of this time is for the transfer, whose chunks are as small as the verification's steps.
+    writeUntil(cluster.getNode(RETURNING_ID)::isReady, Duration.ofMinutes(15));
 
-    // Without writes, the repair ends.
-    cluster.getNodes().forEach(node -> node.setDiskDelay(Duration.ZERO));
-    cluster.waitUntilReady();
-    KnownBug.expectFailure("H975", "isReady", () -> assertThat(isReady).as("isReady").isTrue());
+    assertThat(cluster.getNode(RETURNING_ID).isReady()).isTrue();
   }
 
   private void writeUntil(BooleanSupplier condition, Duration timeout) {

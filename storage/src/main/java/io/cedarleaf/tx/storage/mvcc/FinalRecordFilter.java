@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Verify.verify;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
@@ -35,6 +36,11 @@ final class FinalRecordFilter {
 
   boolean mayContain(long idHigh, long idLow) {
     return !hasCreationTime(idHigh) || idHigh <= getHighestId(getSlot(idHigh, idLow));
+  }
+
+  /** Returns the highest first half of any version 7 ID, or 0. */
+  long findNewestIdHigh() {
+    return Longs.max(highestIds);
   }
 
   /** Adds the metadata row of key to batch. */

@@ -13,6 +13,8 @@ import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.storage.shard.ShardStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The keys of one group in the metadata and final-record tables. All start with the group. */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer owns its whole array.
@@ -193,6 +195,13 @@ record GroupKeys(int group) {
   /** Returns the lower bound of the metadata rows whose type follows that of metadataKey. */
   byte[] createNextTypeBound(byte[] metadataKey) {
     return allocateKey((metadataKey[Integer.BYTES] + 1) << 24, 0).array();
+  }
+
+  /** Returns the prefix of each type of metadata row that is ordered by time. */
+  List<byte[]> listTimedPrefixes() {
+    return IntStream.of(GARBAGE_LIST, TOMBSTONE_LIST, ABORT_INDEX, EXPIRY, CHANGE_ROW)
+        .mapToObj(type -> allocateKey(type, 0).array())
+        .toList();
   }
 
   byte[] createExpiryKey(long expiresAt, ByteString encodedKey) {

@@ -19,7 +19,10 @@ public interface ReplicaStore extends ShardStore {
     void close();
   }
 
-  /** One pass over the rows of a group. Between its steps it holds nothing, and retains no file. */
+  /**
+   * One pass over the rows of a group, which may omit those written after its start. Between its
+   * steps it holds no view, and retains no file.
+   */
   interface Verification {
     /**
      * Reads about maxBytes of further rows, and passes their size to callback, which is 0 at the

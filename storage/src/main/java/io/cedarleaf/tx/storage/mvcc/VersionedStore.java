@@ -649,7 +649,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public Verification startVerification() {
-    return new GroupVerification(keys, store);
+    return new GroupVerification(keys, store, filter.findNewestIdHigh());
   }
 
   @Override

@@ -40,7 +40,7 @@ So the causes that were found by reading were right, but incomplete:
 | Garbage collection counts rows, against the rows written | Each deleted row was written once, so this also covers trims, folds and change rows. A fixed price in bytes would fall behind small rows |
 | Blob collection counts freed bytes | It must pass faster over fuller files to free as much |
 | A node sends one snapshot at a time while that uses up the rate | An export retains the writes of its duration. Four that share a rate retain four times as much, and a handover discards all four |
-| The verification opens a new view for each step, and the snapshot's export opens only after it | It needs no consistent view, and so retains no file. The price: rows written behind its cursor are not verified before the receiver erases its own |
+| The verification opens a new view for each step, and the snapshot's export opens only after it | It needs no consistent view, and so retains no file. The price: rows written behind its cursor are not verified before the receiver erases its own, nor are those in [a range that it has found empty](bugs/H975-verification-follows-a-growing-range.md) |
 
 ## Lookups on small disks
 

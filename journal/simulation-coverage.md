@@ -188,7 +188,6 @@ These seeds failed, at 311584e7 unless noted. None showed a loss or a wrong answ
 |---|---|---|---|
 | 688 | A move still runs | The harness. A heartbeat of a destroyed node arrived 7 s late, and the planner started three moves to that node. 96 ms later, the harness's `max_move_count` of 0 took effect, under which no move gets another target | Passes with the change of `MembershipFaults.disableMoves` below |
 | 6408 | The map does not settle | The harness, as before 0.8.0. Its 17 moves run one at a time and take 156 s together; the longest takes 41 s | Passes with `MoveDeadline` |
-| 17786 | A node never becomes ready | The product: a snapshot's verification reads more slowly than a feed's rows grow | Open: [H975](bugs/H975-verification-follows-a-growing-range.md) |
 | 21813, at 8f968e27 | A node never becomes ready | The product, with the test release only: a damaged replica refuses a snapshot at index 0 for its version | Fixed: [H976](bugs/H976-empty-snapshot-has-version-1.md) |
 
 Both changes of the harness act only after the old timeout has expired, so a seed that passed before keeps its trace. Seeds 1 to 120 have the same trace digest with and without them.

@@ -25,5 +25,5 @@ With the verification cut off after 300 steps, as an experiment, the snapshot en
 **Cost.** More of the rows written during a verification stay unverified, as those behind the cursor always did. They are also missing from the size for which the receiver reserves space.
 New versions of a key that the cursor has not reached are still read. That ends, but in the test it takes about 1,150 steps, and one view takes 426.
 
-**Tests.** `GroupVerificationTest` checks that every old row is read, and has three mutations. `GrowingVerificationTest` was an expected failure.
+**Tests.** `GroupVerificationTest` checks that every old row is read, and has three mutations. `GrowingVerificationTest` was an expected failure. Seed 17786 passes at 311584e7 with the fix applied.
 Its timeout rose from 2 to 15 simulated minutes, because no complete verification meets the old one: with one view, the node is ready after 177 s, and with the fix after 500 s. Most of that is the transfer in chunks of 256 bytes. Without the fix, the test still fails.

@@ -196,3 +196,5 @@ Both changes of the harness act only after the old timeout has expired, so a see
 |---|---|---|
 | The map settles after the faults | Two minutes for all moves | Two minutes for each move, and from the last time that a group got a set of voters that it had not had during the wait. So a stuck move fails, and so do moves in a cycle (`MoveDeadlineTest`). Scripted tests keep the old limit |
 | No move runs once moves are disabled | Two minutes | The same. Only if every remaining move then adds a destroyed node are moves enabled again, once. The map must settle, and the wait is repeated with no exception |
+
+A second model read both changes, and found the old checks wrong: the manual bounds no sum of moves, and says that a limit of 0 starts no rebuild. Every permanent stall or cycle still fails, because the sets of voters are finite and the last wait has no exception; only a finite waste now passes, such as needless moves to new sets, or a pause of under two minutes before each move.

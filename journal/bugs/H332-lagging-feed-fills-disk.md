@@ -18,4 +18,4 @@ The cost is that a full backup that always fails, for example at a lost value, r
 
 **Tests.** `ArchiveTest#failedFullBackupIsRepeatedSoonWhileNothingNewIsRestorable`, `DeadConsumerTest.feedExpiresBeforeFastWritesFillTheDisk`, `RetentionLimitTest`, `CollectionSpeedTest`, and `BlobCollectorTest.freesSpaceAtTheSpeedLimitOfALaggingLoop`.
 
-`SmallDiskTest#keepsThePinOfAFullBackupForFourMinutesOfOverwrites` is an expected failure for the lost pin. Its snapshot takes under 2% of the disk, but the pin retains every later version too, and expired on each of five seeds. On a disk of ten times the size, it did not. The expiry of a backup's feed while a zone is down, and the saves that a dead feed's expiry fails, have no test; the simulated collection takes no CPU time from the loops.
+`SmallDiskTest#keepsThePinOfAFullBackupForFourMinutesOfOverwrites` is an expected failure for the lost pin. Its snapshot takes under 2% of the disk, but the pin retains every later version too, and expired on each of five seeds. On a disk of ten times the size, it did not. The expiry of a backup's feed while a zone is down, and the saves that a dead feed's expiry fails, have no test; the simulated collection takes no CPU time from the loops. Nor do the backup's reads from the store, so a test would have to pause the backup itself, and would show only the documented expiry of a lagging feed.

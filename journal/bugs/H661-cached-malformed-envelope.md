@@ -10,4 +10,4 @@ A cluster went from 0.7.0 through 0.8.0 to this release within a minute. Point r
 
 **Left.** An old value with both magic numbers and a damaged frame still fails while it is cached. Finding it would decompress every cached value on the loop.
 
-**Tests.** The two tests of `UnescapedValueTest` that name H661.
+**Tests.** The two tests of `UnescapedValueTest` whose comments name H661. `#returnsACachedValueWithADamagedFrameUnchangedAfterAnUpgradeThroughRelease080` is the expected failure for the cached value. Its control, `#returnsMalformedEnvelopesUnchangedAfterAnUpgradeThroughRelease080`, loads the same value from the store.

@@ -11,4 +11,12 @@ Their backups differ only in the outcomes' hashes of the steps, which reveal no 
 
 A manifest does not name its release either: `format_version` 1 covers 0.1.0 to 0.4.0. Refusing those would lose whole backups that are right. `--verify` and `restore` print a notice for that format, which is no fix.
 
-**No expected failure.** The faulty writer is no longer in the code. A test would itself have to omit the counter from a backup and then expect it, which no reader could satisfy.
+**Expected failure.** `OmittedCounterTest#backupFromDuringAFoldIsRefusedOrHasTheCounter` reads a backup that unchanged 0.1.0 wrote. It passes `--verify`, and has the outcomes of 300 adds but not their counter. Only a refusal could pass this test. The control is the next backup of the same node, which has the counter.
+
+`omitted-counter.zip` came from one node of `4b2d922` with one shard:
+
+1. Put two values of 256 KiB, so that the second page ends just before the counter.
+2. Commit 300 adds from 100 threads. The counter is then hot, so its last deltas are folded only 15 s later.
+3. Start `backup --max-mib-per-second=0.003` at once, which waits 83 s before its third page. Then make the second backup, without a limit.
+
+Twenty or 32 sequential adds in step 2 did not show the bug.

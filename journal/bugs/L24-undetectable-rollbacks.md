@@ -108,6 +108,8 @@ The tests `RolledBackDiskTest#losesCommitsTo*` stay. Their copies are unrecogniz
 
 **Left.** A copy from the last 250 ms before a power cut, a copy while the outside file fails or stalls, and [L950](L950-put-back-after-a-short-recovery.md).
 
+**Expected failure.** `CopyBeforePowerCutTest#recognizesTheCopyAfterAPowerCut`, with a real log and detector. It emulates the power cut by undoing the unsynced write of the log ends. Its control recognizes the same copy after a kill.
+
 ## Variants outside the fault model
 
 These left the known issues in 0.8.0. Each needs a rollback beside a second fault, or of the only copy, and each has two histories below that no process can tell apart.

@@ -17,3 +17,5 @@
 **Cost.** One field in a request and in each shard's state, and one more read of the archive each minute. A wrong backward step of the primary's clocks now shows as a lag, and as a stale backup. Clocks that are ahead and not yet corrected still hide the lag.
 
 **Tests.** `StandbyTest#lagExcludesTheLeadOfThePrimarysTimestamps`, `#version1StoresNoCorrection`, and `ArchiveTest#metricsOfBackupAndStandbyGetTheLeadOfTheTimestamps`.
+
+**Expected failures.** `StandbyTest#lagGrowsWhileThePrimarysClocksAreAhead` and `#lagGrowsAtVersion1AfterThePrimarysClocksAreCorrected` get a lag of 1 ms after 100 s without a batch. Their control is the first test above, in which the shard stores the correction.

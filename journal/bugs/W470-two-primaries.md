@@ -33,4 +33,4 @@ The primary's nodes, its backup and `unfence` get the same messages in both. A p
 
 **Tests.** `StandbyClusterTest#unfenceRefusesAfterAPromotion`, `#backupFencesAPrimaryThatReturnsAfterAPromotion` and `ArchiveTest#backupDoesNotFenceForADismissedTakeover`. A late copy of a failed `unfence` is [L308](L308-late-unfence.md).
 
-**No expected failure.** The mark, the archive and the backup belong to the commands, which the simulation lacks. Two simulated clusters share nothing, so both would commit whatever the commands did, and no fix could change that test. The open part needs real processes: `#backupFencesAPrimaryThatReturnsAfterAPromotion` with the backup stopped. That test has not been written.
+**Expected failure.** `StandbyClusterTest#primaryThatReturnsWithoutItsBackupConfirmsNoCommitAfterAPromotion`, on real processes: both clusters confirm a commit. Its control is `#backupFencesAPrimaryThatReturnsAfterAPromotion`, in which the backup runs.

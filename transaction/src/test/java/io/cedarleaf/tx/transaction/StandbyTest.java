@@ -39,6 +39,7 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.storage.shard.ShardStore.Expiry;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.maintenance.ChangeWindow;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
@@ -112,6 +113,30 @@ class StandbyTest extends Scenario {
     runRestore(
         createCorrection(start + DAY, 366 * DAY - Timestamps.toInterval(Duration.ofSeconds(50))));
     assertThat(getLagMillis()).isBetween(48_000L, 53_000L);
+  }
+
+  /** The primary has no correction to pass on while its clocks are still ahead. */
+  @Test
+  void lagGrowsWhileThePrimarysClocksAreAhead() {
+    assertLagGrowsWithoutBatches();
+  }
+
+  @Test
+  void lagGrowsAtVersion1AfterThePrimarysClocksAreCorrected() {
+    home.replicas.forEach(replica -> replica.groupVersion = ClusterVersionNumbers.VERSION_2 - 1);
+    startRestore(createCorrection(start, 365 * DAY)).awaitResponse();
+
+    assertLagGrowsWithoutBatches();
+  }
+
+  private void assertLagGrowsWithoutBatches() {
+    cluster.advanceMillis(100_000);
+    long lagMillis = getLagMillis();
+
+    KnownBug.expectFailure(
+        "P967",
+        "lagMillis",
+        () -> assertThat(lagMillis).as("lagMillis").isGreaterThanOrEqualTo(98_000L));
   }
 
   @Test

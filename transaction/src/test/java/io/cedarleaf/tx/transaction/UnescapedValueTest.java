@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
@@ -113,6 +114,23 @@ class UnescapedValueTest extends Scenario {
 
       assertPlainValue(value);
     }
+  }
+
+  /** The value begins like zstd, so only a load from the store finds it malformed. */
+  @Test
+  void returnsACachedValueWithADamagedFrameUnchangedAfterAnUpgradeThroughRelease080() {
+    ByteString value = MALFORMED_VALUES.getLast();
+    applyOldCommit(value);
+    commit(HOME, put(Steps.key(HOME_KEY.getPartition(), "later"), COMPRESSED, ANY));
+
+    ByteString stored = read(HOME_KEY).getValue();
+
+    KnownBug.expectFailure(
+        "H661",
+        "a compressed value is malformed",
+        () ->
+            assertThatCode(() -> assertThat(ValueEnvelope.decodeValue(stored)).isEqualTo(value))
+                .doesNotThrowAnyException());
   }
 
   /** H661. */

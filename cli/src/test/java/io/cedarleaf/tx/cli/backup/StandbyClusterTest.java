@@ -18,6 +18,7 @@ import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.testing.Conditions;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,7 +206,36 @@ class StandbyClusterTest {
           WAIT_TIMEOUT,
           () -> connection.describeShards().stream().allMatch(s -> s.getFenceEpoch() % 2 == 1));
     }
+    assertWriteIsRefused(primary, "is fenced");
     runOn(primary, "standby", "unfence").assertFailure("has been promoted");
+  }
+
+  /** Like the previous test, but the backup was lost with the primary and has not returned. */
+  @Test
+  void primaryThatReturnsWithoutItsBackupConfirmsNoCommitAfterAPromotion() throws Exception {
+    stopLoad();
+    primary.kill();
+    backup.close();
+    promoteStandby();
+    assertThat(listTakeovers(archive)).isNotEmpty();
+    Conditions.waitUntil(WAIT_TIMEOUT, () -> runAdd(standby).exitCode() == 0);
+    primary.start(LocalCluster.START_TIMEOUT);
+
+    var result = new AtomicReference<BackupFixture.Result>();
+    Conditions.waitUntil(
+        "the old primary confirms a commit or reports its fence",
+        WAIT_TIMEOUT,
+        () -> {
+          result.set(runAdd(primary));
+          return result.get().exitCode() == 0 || result.get().output().contains("is fenced");
+        });
+
+    KnownBug.expectFailure(
+        "W470", "COMMITTED", () -> assertThat(result.get().output()).contains("is fenced"));
+  }
+
+  private static BackupFixture.Result runAdd(LocalCluster cluster) {
+    return runOn(cluster, "add", "counter", "--delta=1");
   }
 
   @Test

@@ -192,7 +192,10 @@ public final class RaftReplica {
     return hasConflict;
   }
 
-  /** Emits the pending effects. Call it at the end of each turn that called any mutator. */
+  /**
+   * Emits the pending effects. Call it at the end of each turn that called any mutator. A later
+   * call only delays them.
+   */
   public void flush(RaftEffects effects) {
     voter.update();
     if (isSuperseded()) {

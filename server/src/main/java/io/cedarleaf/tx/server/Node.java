@@ -263,6 +263,8 @@ public final class Node implements Closeable {
     // No frame and no request reaches a loop before the first increment.
     rollbackDetector.startCounting(
         maps::getMap, loopIndex -> loopGroup.getThreads().get(loopIndex).getDurableLogEnd());
+    // mutation rollback-participation-detector: delete statement
+    loopGroup.getThreads().forEach(thread -> thread.attachRollbackDetector(rollbackDetector));
     Duration trustDelay = config.automaticTrustDelay();
     if (trustDelay != null) {
       rollbackDetector.checkCounting("--trust-disk-after");

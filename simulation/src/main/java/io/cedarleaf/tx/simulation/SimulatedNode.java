@@ -60,6 +60,7 @@ public final class SimulatedNode {
   private final Set<Integer> respondingClientIds = new HashSet<>();
   private long clientPacketCount;
   private @Nullable Duration automaticTrustDelay;
+  private @Nullable Duration participationRecordDelay;
   private boolean diskStalled;
   private long diskDelayNanos;
   private boolean diskFull;
@@ -133,6 +134,15 @@ public final class SimulatedNode {
   /** Returns the state of the upgrade, or nothing unless all loops have started. */
   public Optional<VersionStatus> findVersionStatus() {
     return process == null ? Optional.empty() : process.getLoops().getFirst().findVersionStatus();
+  }
+
+  /** Makes each lost replica wait for delay before its first vote or answer to a leader. */
+  void setParticipationRecordDelay(Duration delay) {
+    participationRecordDelay = delay;
+  }
+
+  @Nullable Duration getParticipationRecordDelay() {
+    return participationRecordDelay;
   }
 
   Release createRelease() {

@@ -228,6 +228,15 @@ final class SimulatedProcess {
     }
 
     @Override
+    public boolean tryRecordParticipation(int group, Runnable callback) {
+      Duration delay = node.getParticipationRecordDelay();
+      if (delay != null) {
+        schedule(delay.toNanos(), callback);
+      }
+      return delay != null;
+    }
+
+    @Override
     public double getStealShare() {
       return node.getStealShare();
     }

@@ -237,6 +237,36 @@ class FoundingTest {
     assertRefusesService(cluster, "loop-0/log is an old copy");
   }
 
+  /** A named pipe stalls the increment for which the lost replicas wait. */
+  @Test
+  @DetectsMutation(
+      name = "rollback-participation-detector",
+      rule = "A lost replica waits for an increment before its first vote, with a timeout.")
+  void oldLogRecoversAfterTheTimeoutOfAStalledIncrement() throws Exception {
+    TestCluster cluster = startCluster("cluster", 1);
+    Path logDirectory = nodes.getFirst().getDataDirectory().resolve("loop-0/log");
+    cluster.processes.kill();
+    for (String name : new DiskDirectory(logDirectory).listFiles()) {
+      if (name.endsWith(".id")) {
+        Files.delete(logDirectory.resolve(name));
+      }
+    }
+    cluster.processes.startNode(0);
+    assertRefusesService(cluster, "loop-0/log is an old copy");
+    String endpoints = "--endpoints=" + cluster.getEndpoint(0);
+    while (!TestCluster.runCommand("status", endpoints).text().contains("lost")) {
+      assertThat(isReady(cluster)).isFalse();
+    }
+    replaceWithPipe(logDirectory.resolveSibling("counter"));
+
+    TestCluster.Reply trust =
+        TestCluster.runCommand("node", "trust-disk", "--yes", "--accept-data-loss", endpoints);
+
+    assertThat(trust.status()).as(trust.text()).isZero();
+    cluster.processes.waitUntil(ClusterStatus::hasRecovered, LocalCluster.START_TIMEOUT);
+    assertThat(nodes.getFirst().getLogFile()).content().contains("group=0 continues before");
+  }
+
   /** A start without an outside counter does not read the log ends. */
   @Test
   void commitsWhileTheWriteOfTheLogEndStalls() throws Exception {

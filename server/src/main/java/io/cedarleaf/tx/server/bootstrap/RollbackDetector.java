@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -137,6 +138,13 @@ public final class RollbackDetector implements Closeable {
   private Future<?> witnessWrite = CompletableFuture.completedFuture(null);
   private Counter counter = new Counter(new SecureRandom().nextLong(), 0);
   private DormantGroups dormantGroups = DormantGroups.NONE;
+
+  /** The arguments of recordParticipation. */
+  private final Set<Integer> participatingGroups = ConcurrentHashMap.newKeySet();
+
+  /** The participatingGroups at the start of the last increment. */
+  private Set<Integer> recordedGroups = Set.of();
+
   private @Nullable Runnable incrementTask;
   private boolean hasSkippedIncrement;
   private boolean hasSyncedDirectories;
@@ -374,7 +382,7 @@ public final class RollbackDetector implements Closeable {
 
   /**
    * Adopts each log unless all its replicas in map are outdated, so that the current log can return
-   * until one of them has recovered. Returns false if the node has only outdated replicas.
+   * until one of them votes or knows a leader. Returns false if that holds for all logs.
    */
   private boolean adoptCurrentLogs(ClusterMap map, IntFunction<LogEnd> logEndsByLoop)
       throws IOException {
@@ -382,6 +390,10 @@ public final class RollbackDetector implements Closeable {
     for (LogIdentity log : logs) {
       markNames.addAll(log.listFiles());
     }
+    recordedGroups = Set.copyOf(participatingGroups);
+    // mutation rollback-recorded-participation: delete statement
+    recordedGroups.forEach(
+        group -> markNames.remove(ReplicaMarks.formatName(group, Kind.OUTDATED)));
     int nodeId = metadata.getNodeId();
     // mutation rollback-participated-group: delete statement
     dormantGroups =
@@ -443,6 +455,33 @@ public final class RollbackDetector implements Closeable {
     var _ = executor.scheduleWithFixedDelay(task, INTERVAL_MILLIS, INTERVAL_MILLIS, MILLISECONDS);
   }
 
+  /**
+   * Makes the directory or log that this one has replaced an old copy for group, whose lost replica
+   * is about to vote or to answer a leader. The result completes after that increment, even a
+   * failed one, or after maxDelay. Thread-safe. Requires {@link #startCounting}.
+   */
+  public CompletableFuture<?> recordParticipation(int group, Duration maxDelay) {
+    participatingGroups.add(group);
+    Runnable task =
+        () -> {
+          // The groups of a node find their leaders at about the same time, and share an increment.
+          if (!recordedGroups.contains(group)) {
+            requireNonNull(incrementTask).run();
+          }
+        };
+    return CompletableFuture.runAsync(task, executor)
+        .orTimeout(maxDelay.toMillis(), MILLISECONDS)
+        .exceptionally(
+            error -> {
+              logger.warn(
+                  "The lost replica of group={} continues before {} has recorded it: {}",
+                  group,
+                  witnessFile,
+                  error.toString());
+              return null;
+            });
+  }
+
   /** Throws if the last increment has failed, since an older copy would then match the witness. */
   public void checkCounting(String option) {
     if (isFailing) {
@@ -467,7 +506,8 @@ public final class RollbackDetector implements Closeable {
   /** A read-only parent directory or a full disk must not stop the node. */
   private void incrementCounter(ClusterMap map, IntFunction<LogEnd> logEndsByLoop) {
     try {
-      // Until a replica of an old copy has recovered, the current directory stays current.
+      // Until a replica of an old copy takes part in its group, the current directory stays
+      // current.
       if (adoptCurrentLogs(map, logEndsByLoop)) {
         // mutation rollback-lowered-witness: delete `hasSkippedIncrement ? readHighestValue() :`
         long value = hasSkippedIncrement ? readHighestValue() : counter.value();

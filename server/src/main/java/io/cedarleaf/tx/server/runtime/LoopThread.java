@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.server.bootstrap.DataDirectory;
 import io.cedarleaf.tx.server.bootstrap.LogEndWitness;
+import io.cedarleaf.tx.server.bootstrap.RollbackDetector;
 import io.cedarleaf.tx.server.cpu.CoreUsage;
 import io.cedarleaf.tx.server.cpu.ThreadPinner;
 import io.cedarleaf.tx.server.loop.NodeLoop;
@@ -41,6 +42,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -68,6 +70,7 @@ public final class LoopThread
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
   private static final int MAX_QUEUED_SIBLING_BYTES = 128 << 20;
   private static final long WITNESS_CHECK_INTERVAL_NANOS = 500_000_000;
+  private static final Duration MAX_PARTICIPATION_DELAY = Duration.ofSeconds(1);
 
   private final LoopIdentity identity;
   private final LoopOptions options;
@@ -99,6 +102,7 @@ public final class LoopThread
   private final LongAdder receivedByteCount = new LongAdder();
   private volatile @Nullable NodeLoop loop;
   private volatile @Nullable LogEndWitness logEndWitness;
+  private volatile @Nullable RollbackDetector rollbackDetector;
   private @Nullable InProcessNetwork inProcessNetwork;
   private @Nullable Path loopDirectory;
   private volatile int publishedRequestCount;
@@ -206,6 +210,23 @@ public final class LoopThread
   public void attachLogEndWitness(LogEndWitness witness) {
     logEndWitness = witness;
     execute(() -> checkForWitnessStalls(witness));
+  }
+
+  /** Makes lost replicas wait for detector, which must be counting. */
+  public void attachRollbackDetector(RollbackDetector detector) {
+    rollbackDetector = detector;
+  }
+
+  @Override
+  public boolean tryRecordParticipation(int group, Runnable callback) {
+    RollbackDetector detector = rollbackDetector;
+    if (detector != null) {
+      var _ =
+          detector
+              .recordParticipation(group, MAX_PARTICIPATION_DELAY)
+              .thenRun(() -> execute(callback));
+    }
+    return detector != null;
   }
 
   private void checkForWitnessStalls(LogEndWitness witness) {

@@ -301,6 +301,36 @@ class RollbackDetectorTest {
   }
 
   @Test
+  void recognizesOnlyTheReplicaWhoseReplacementHasAnsweredALeader() throws Exception {
+    Path replacement = createEmptyDirectory("replacement");
+    try (var detector = createDetector(replacement, Duration.ofMinutes(1))) {
+      detector.markReplicasIfRolledBack();
+      detector.startCounting(METADATA::getClusterMap, _ -> LogEnd.ZERO);
+      detector.recordParticipation(0, Duration.ofMinutes(1)).join();
+    }
+    runNode(replacement, METADATA);
+    assertThat(replacement.resolve("marks/0.outdated")).exists();
+
+    assertThat(startsAsOldCopy(original)).isTrue();
+    assertThat(original.resolve("marks/1.outdated")).doesNotExist();
+  }
+
+  @Test
+  void writesTheWitnessBeforeAParticipationCompletes() throws Exception {
+    byte[] firstBytes = Files.readAllBytes(witnessFile);
+    try (var detector =
+        createDetector(createEmptyDirectory("replacement"), Duration.ofMinutes(1))) {
+      detector.markReplicasIfRolledBack();
+      detector.startCounting(METADATA::getClusterMap, _ -> LogEnd.ZERO);
+      assertThat(witnessFile).hasBinaryContent(firstBytes);
+
+      detector.recordParticipation(0, Duration.ofMinutes(1)).join();
+
+      assertThat(Files.readAllBytes(witnessFile)).isNotEqualTo(firstBytes);
+    }
+  }
+
+  @Test
   @DetectsMutation(
       name = "rollback-dormant-base",
       rule = "A copy from before the replaced directory's last count is old for every group.")

@@ -8,15 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.file.DiskDirectory;
-import io.cedarleaf.tx.storage.runtime.BackgroundTasks;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -233,20 +232,37 @@ class RolledBackLogTest {
     assertThat(listMarks()).doesNotContain("1.outdated");
   }
 
+  /** The replica's mark outlasts its first acknowledgments, so the mark is still in the log. */
   @Test
+  @DetectsMutation(
+      name = "rollback-recorded-participation",
+      rule = "A log is an old copy once a replica of its replacement may answer a leader.")
   void recognizesALogWhoseReplacementHasRecoveredJustBeforeAKill() throws Exception {
     Path oldLog = copyLog();
     runNode();
     Path replacedLog = copyLog();
     restoreLog(oldLog);
-    runNodeUntilKill(() -> Files.deleteIfExists(logDirectory.resolve("1.outdated")));
+    runNodeUntilParticipation();
 
     restoreLog(replacedLog);
     runNode();
 
-    boolean isOldCopy = listMarks().contains("1.outdated");
-    KnownBug.expectFailure(
-        "L950", "isOldCopy", () -> assertThat(isOldCopy).as("isOldCopy").isTrue());
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  @Test
+  void keepsAnOldLogOutdatedAfterItsAdoptionUntilItsReplicaHasRecovered() throws Exception {
+    Path oldLog = copyLog();
+    runNode();
+    restoreLog(oldLog);
+    runNodeUntilParticipation();
+    runNode();
+    assertThat(listMarks()).contains("1.outdated").doesNotContain("0.outdated");
+
+    runNodeAndRecover(logDirectory);
+    runNode();
+
+    assertThat(listMarks()).doesNotContain("0.outdated", "1.outdated");
   }
 
   @Test
@@ -421,11 +437,6 @@ class RolledBackLogTest {
    * data directory from between the two.
    */
   private Path runNodeUntilKill() throws Exception {
-    return runNodeUntilKill(() -> {});
-  }
-
-  /** Like the other runNodeUntilKill, and runs beforeFrame after the copy. */
-  private Path runNodeUntilKill(BackgroundTasks.Task beforeFrame) throws Exception {
     var detector = createDetector();
     LogEndWitness witness = detector.getLogEndWitness(1);
     var log = new AtomicReference<WriteAheadLog>();
@@ -444,11 +455,20 @@ class RolledBackLogTest {
           },
           loopIndex -> (loopIndex == 0 ? firstLog : secondLog).getDurableEnd());
       Path copy = copyDirectory(dataDirectory);
-      beforeFrame.run();
       writeFrame(secondLog);
       return copy;
     } finally {
       detector.close();
+    }
+  }
+
+  /** Runs the node, whose replica of group 1 answers a leader, but keeps its mark. */
+  private void runNodeUntilParticipation() throws Exception {
+    try (var detector = createDetector();
+        var firstLog = openLog(0);
+        var secondLog = openLog(1)) {
+      startCounting(detector, firstLog, secondLog);
+      detector.recordParticipation(1, Duration.ofMinutes(1)).join();
     }
   }
 

@@ -198,6 +198,11 @@ public final class LoopContext implements StorageEnvironment {
     runGuarded(task);
   }
 
+  /** See {@link LoopEnvironment#tryRecordParticipation}. */
+  public boolean tryRecordParticipation(int group, Runnable callback) {
+    return environment.tryRecordParticipation(group, () -> runTask(callback));
+  }
+
   public void stop() {
     stopped = true;
   }

@@ -90,6 +90,15 @@ public interface LoopEnvironment {
     callback.run();
   }
 
+  /**
+   * Starts to record, outside the data directory, that the lost replica of group votes or answers a
+   * leader. Runs callback on this loop after that, or after a timeout. Returns false, and never
+   * runs callback, if the node keeps no such record.
+   */
+  default boolean tryRecordParticipation(int group, Runnable callback) {
+    return false;
+  }
+
   /** Runs task on this loop after delayNanos. */
   void schedule(long delayNanos, Runnable task);
 

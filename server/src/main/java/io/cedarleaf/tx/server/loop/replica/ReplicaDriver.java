@@ -99,6 +99,8 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
   private boolean restored;
 
   private boolean wasAdmitted;
+  private boolean hasReportedParticipation;
+  private boolean isRecordingParticipation;
   private boolean proposalRequested;
   private boolean awaitsRound;
   private boolean dirty;
@@ -486,6 +488,11 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     if (closed) {
       return;
     }
+    // mutation rollback-participation-wait: replace condition with `false`
+    if (awaitsParticipationRecord()) {
+      dirty = false;
+      return;
+    }
     boolean wasRecovering = raft.isRecovering();
     raft.flush(io);
     if (raft.pollDroppedEntry()) {
@@ -504,6 +511,24 @@ public final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedRe
     if (memoryAccount.enforceLimit() || confirmations.hasConfirmedCallback()) {
       markDirty();
     }
+  }
+
+  /**
+   * A leader can count an acknowledgment before the replica learns of its admission. So a lost
+   * replica's first vote or answer waits until the disk that it has replaced counts as an old copy.
+   */
+  private boolean awaitsParticipationRecord() {
+    if (!hasReportedParticipation && raft.isLost() && raft.hasParticipated()) {
+      hasReportedParticipation = true;
+      isRecordingParticipation =
+          context.tryRecordParticipation(
+              group,
+              () -> {
+                isRecordingParticipation = false;
+                markDirty();
+              });
+    }
+    return isRecordingParticipation;
   }
 
   /** Writes a checkpoint if an entry was applied since the last one. */

@@ -155,7 +155,7 @@ A model that had written none of these fixes judged each row, mostly by reading.
 
 | Part | ID | Proposed fix | Result |
 |---|---|---|---|
-| A copy under 250 ms older than a kill | L24 | Before each acknowledgment, store the log's durable end in an outside file, without a sync | [Fixed](outside-log-ends.md). A power cut in place of the kill stays, and so does [L950](bugs/L950-put-back-after-a-short-recovery.md) |
+| A copy under 250 ms older than a kill | L24 | Before each acknowledgment, store the log's durable end in an outside file, without a sync | [Fixed](outside-log-ends.md). A power cut in place of the kill stays. [L950](bugs/L950-put-back-after-a-short-recovery.md) has since been fixed |
 | State without a checksum, and wrong computations | W37 | Checksums on that state, and a second execution on a follower. The argument of row 11 is wrong here, since the final record has the fingerprint of the real steps | [Three structures have checksums](second-replica.md). The second execution was not built, for lack of time |
 | A hidden or revived row is served | W37 | Confirm reads and conditions on a second replica | [Built and reverted](second-replica.md): it adds a round trip to each read, and failed one seed for a cause that was not found |
 | Such a row is copied | L25 | A running sum of row hashes for each group, which a snapshot's pass checks | [Built and reverted](row-sums.md): it works, but adds 0.8 store reads to a save on each replica |

@@ -23,7 +23,7 @@ So the marks stay, but inside the log that they describe. A start that finds an 
 An old data directory loses its logs' IDs too. The counter keeps the previous ID and end while all replicas of the loop are marked, and then records a new ID.
 
 **Limit.** Adoption follows a recovery by up to one tick and one increment of 250 ms. If the node is killed within that time and the previous log is put back, that log counts as current.
-That is [L950](bugs/L950-put-back-after-a-short-recovery.md). A copy taken within 250 ms of a kill had the same limit until the [outside log ends](outside-log-ends.md).
+That was [L950](bugs/L950-put-back-after-a-short-recovery.md), whose fix adopts the log before a replica's first vote or acknowledgment. A copy taken within 250 ms of a kill had the same limit until the [outside log ends](outside-log-ends.md).
 
 That alone loses no commit. The counter is a second defence: every restarted process votes only in an election of all voters, so one unrecognized rollback is tolerated.
 On three real processes, a node recovered on an old log, committed with a second while the third was down, and got its previous log and counters back. It counted as current, and with the third it refused

@@ -57,7 +57,7 @@ The simulation has no outside files; it only marks a copy as recognized. Its ord
 - After a power cut the slot can be behind, so a copy from the last 250 ms before it still passes. So does one from just before a kill, if the power fails before the writeback. The node then finds the same files as after a power cut at the time of the copy.
 - A frame whose write fails, or stalls for over 0.5 s, is acknowledged without it. So are the frames while [all writes are slow](bugs/P1020-slow-outside-volume-delays-commits.md), and those between a [deletion of the file](bugs/L1021-deleted-log-ends-stay-absent.md) and the next increment.
 - If a copy's other loops have written nothing since, they are current. The copy then takes over the outside counter at once, and the original can no longer be put back without a recovery.
-- A replacement writes no slot before its first increment ([L950](bugs/L950-put-back-after-a-short-recovery.md)).
+- A replacement writes no slot before its first increment, for which its replicas now wait ([L950](bugs/L950-put-back-after-a-short-recovery.md)).
 
 ## The VMClock device in the systemd unit
 

@@ -17,7 +17,7 @@ A dormant replica has stored no entry and no vote, so nothing is forgotten but a
 | Option | Verdict |
 |---|---|
 | List the groups that have not recovered | Rejected. A replica votes and acknowledges entries before it knows of its admission, and that gap has no bound |
-| Write the outside file before each replica's first vote or acknowledgment | Rejected. A stalled volume would block the repair. The mark ends long before an admission, and reaches the file with the next increment, so the gap is the counter's usual 250 ms before a kill |
+| Write the outside file before each replica's first vote or acknowledgment | Rejected. A stalled volume would block the repair. The mark ends long before an admission, and reaches the file with the next increment, so the gap is the counter's usual 250 ms before a kill. [L950](L950-put-back-after-a-short-recovery.md) has since built it, with a timeout |
 | Undo L36 | Rejected. A directory that is put back after a wipe could lose commits without an error |
 
 **Tests.** `RollbackDetectorTest#acceptsAReplicaWhoseReplacementHasNotRecovered` was the expected failure. It and the next three tests have the mutants `rollback-dormant-*` and `rollback-participated-group`.

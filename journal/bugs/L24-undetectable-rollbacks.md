@@ -106,7 +106,7 @@ That happened with both copies, and with one beside an empty disk. Each ran once
 and on a real process `FoundingTest#logFromAfterTheLastIncrementDoesNotServe` and `#commitsWhileTheWriteOfTheLogEndStalls`.
 The tests `RolledBackDiskTest#losesCommitsTo*` stay. Their copies are unrecognized by construction, as after the rollback of a whole machine.
 
-**Left.** A copy from the last 250 ms before a power cut, a copy while the outside file fails or stalls, and [L950](L950-put-back-after-a-short-recovery.md).
+**Left.** A copy from the last 250 ms before a power cut, and a copy while the outside file fails or stalls. [L950](L950-put-back-after-a-short-recovery.md) has since been fixed.
 
 **Expected failure.** `CopyBeforePowerCutTest#recognizesTheCopyAfterAPowerCut`, with a real log and detector. It emulates the power cut by undoing the unsynced write of the log ends. Its control recognizes the same copy after a kill.
 

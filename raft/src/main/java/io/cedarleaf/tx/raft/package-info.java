@@ -13,7 +13,7 @@
  *   <li>Completes the confirmations up to {@code getConfirmedRound}.
  *   <li>Proposes, if {@code canPropose}.
  *   <li>Calls {@code flush} and starts the I/O that it requests through {@link
- *       io.cedarleaf.tx.raft.RaftEffects}.
+ *       io.cedarleaf.tx.raft.RaftEffects}. It may postpone this step to a later turn.
  * </ol>
  *
  * <p>The replica withholds every message until the writes that it depends on are reported durable,

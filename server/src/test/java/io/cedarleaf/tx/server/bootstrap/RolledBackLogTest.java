@@ -359,7 +359,7 @@ class RolledBackLogTest {
   @Test
   @DetectsMutation(
       name = "rollback-log-adoption",
-      rule = "A counter adopts an old log only once one of its replicas has recovered.")
+      rule = "A counter adopts an old log only once one of its replicas has participated.")
   void keepsAnOldLogOutdatedAlthoughItOutgrowsTheCurrentLog() throws Exception {
     Path oldLog = copyLog();
     runNode();

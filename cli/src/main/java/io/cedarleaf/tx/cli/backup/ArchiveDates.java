@@ -143,7 +143,7 @@ final class ArchiveDates {
     }
   }
 
-  private void setLatestCorrection(ClockHistory history) {
+  void setLatestCorrection(ClockHistory history) {
     if (history.getCorrectionsCount() > 0) {
       latestCorrection = history.getCorrectionsList().getLast();
     }

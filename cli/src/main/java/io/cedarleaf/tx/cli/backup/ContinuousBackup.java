@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.CreateFeedRequest;
 import io.cedarleaf.tx.api.proto.DeleteFeedRequest;
 import io.cedarleaf.tx.api.proto.ListFeedsRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.FeedRequests;
@@ -146,6 +147,8 @@ final class ContinuousBackup {
     ArchiveContent content = reopenArchive();
     long end = content.getChangeEnd();
     long start = createFeed();
+    // The metrics need the correction also if the next write fails.
+    dates.setLatestCorrection(describeFirstShard().getClockHistory());
     // The listing follows the refusal, and a second process on this archive acknowledges only what
     // it has published. So the feed has another consumer, which still needs it.
     // mutation archive-shared-feed: replace condition with `false`
@@ -295,9 +298,13 @@ final class ContinuousBackup {
   }
 
   private void recordDates() throws IOException, InterruptedException {
+    MaintenanceState state = describeFirstShard();
+    dates.recordHistory(archive.guardTarget(), state);
+  }
+
+  private MaintenanceState describeFirstShard() throws IOException, InterruptedException {
     var describe = MaintenanceRequest.newBuilder().setDescribe(true).build();
-    Response response = executeRequest(connection.createRequest(0, describe).toBuilder());
-    dates.recordHistory(archive.guardTarget(), response.getMaintenanceState());
+    return executeRequest(connection.createRequest(0, describe).toBuilder()).getMaintenanceState();
   }
 
   private void collectChanges(ChangeCollector collector, long maxTimestamp)

@@ -21,8 +21,13 @@ record PromotionMarks(Archive archive) {
   /** That standby no longer follows, but the primary may serve. */
   private static final String REHEARSAL_SUFFIX = ".rehearsal";
 
+  /** That standby has been promoted, and no rerun may turn that into a takeover. */
+  private static final String COMPLETED_REHEARSAL_SUFFIX = ".rehearsed";
+
   /** Follows a standby's ID and a timestamp, above which that standby may get no commit. */
   private static final String LIMIT_SUFFIX = ".limit";
+
+  private static final int CONTENT_ATTEMPT_COUNT = 2;
 
   /** Also needed if no takeover is listed, because the upload of one may still be in transit. */
   void writeLimitMark(String standbyId, long timestamp) throws IOException {
@@ -36,14 +41,29 @@ record PromotionMarks(Archive archive) {
   void writeMark(String standbyId, boolean isRehearsal, long timestamp) throws IOException {
     Target target = archive.reopenArchive().guardTarget();
     String name = PREFIX + standbyId + (isRehearsal ? REHEARSAL_SUFFIX : TAKEOVER_SUFFIX);
-    try {
-      target.writeFileIfAbsent(name, Long.toString(timestamp));
-    } catch (S3Target.OutageException exception) {
-      throw exception;
-    } catch (IOException _) {
-      // A full disk still accepts an empty file, and only hasAllCommits needs the timestamp.
-      target.writeFileIfAbsent(name, "");
+    for (int attemptIndex = 0; attemptIndex < CONTENT_ATTEMPT_COUNT; attemptIndex++) {
+      try {
+        target.writeFileIfAbsent(name, Long.toString(timestamp));
+        return;
+      } catch (S3Target.OutageException exception) {
+        throw exception;
+      } catch (IOException _) {
+        // An empty mark is final, so a transient error must not cause one.
+      }
     }
+    // A full disk still accepts an empty file, and only hasAllCommits needs the timestamp.
+    target.writeFileIfAbsent(name, "");
+  }
+
+  void completeRehearsal(String standbyId) throws IOException {
+    archive
+        .reopenArchive()
+        .guardTarget()
+        .writeFileIfAbsent(PREFIX + standbyId + COMPLETED_REHEARSAL_SUFFIX, "");
+  }
+
+  boolean hasCompletedRehearsal(String standbyId) throws IOException {
+    return listStandbyIds(COMPLETED_REHEARSAL_SUFFIX).contains(standbyId);
   }
 
   /** Returns whether the archive shows that no transaction up to end follows that takeover. */
@@ -87,6 +107,7 @@ record PromotionMarks(Archive archive) {
   void dismissTakeovers() throws IOException {
     for (String standbyId : listTakeovers()) {
       writeMark(standbyId, /* isRehearsal= */ true, 0);
+      completeRehearsal(standbyId);
       archive.target().deleteFile(PREFIX + standbyId + TAKEOVER_SUFFIX);
     }
   }

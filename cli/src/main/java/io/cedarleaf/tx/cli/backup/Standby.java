@@ -156,7 +156,11 @@ final class Standby {
     checkLoaded();
     restorer.finishRestore(RestoreFinish.newBuilder(), new ExpiryDates(history, timestamp), states);
     // A failing archive delays the promotion, but does not prevent it.
-    if (markFailure != null && markArchive(isRehearsal, timestamp, isLimited) != null) {
+    if (markFailure != null || isRehearsal) {
+      states = connection.describeShards();
+      markFailure = markArchive(isRehearsal, timestamp, isLimited);
+    }
+    if (markFailure != null) {
       throw new CommandException(
           "the cluster serves, but run this command again. "
               + NO_MARK_MESSAGE
@@ -173,8 +177,11 @@ final class Standby {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        if (!isPromoted() || !marks.listRehearsals().contains(standbyId)) {
+        if (!isPromoted() || !marks.hasCompletedRehearsal(standbyId)) {
           marks.writeMark(standbyId, isRehearsal, timestamp);
+          if (isRehearsal && isPromoted()) {
+            marks.completeRehearsal(standbyId);
+          }
         } else if (!isRehearsal && !marks.listTakeovers().contains(standbyId)) {
           printMessage(
               "The archive has this promotion as a rehearsal, so the cluster has no later commits, and nothing will fence the old primary");
@@ -218,7 +225,10 @@ final class Standby {
     checkLoaded();
     long promotionTimestamp = findMaximum(MaintenanceState::getPromotionTimestamp);
     if (promotionTimestamp == 0
-        && new PromotionMarks(archive).listRehearsals().contains(connection.map.getClusterId())) {
+        && (states.stream().anyMatch(MaintenanceState::getPromoting)
+            || new PromotionMarks(archive)
+                .listRehearsals()
+                .contains(connection.map.getClusterId()))) {
       throw new CommandException(
           "a promotion of the standby has begun, so it may not get later commits; for a switchover, create a new standby");
     }

@@ -747,8 +747,8 @@ class ArchiveTest {
         new InterceptedTarget(
             archive.target(),
             (operation, _) -> {
-              // Two attempts fail, each with and without the mark's content.
-              if (operation.isWrite() && attemptCount.incrementAndGet() <= 4) {
+              // Two attempts fail, each twice with the mark's content and once without.
+              if (operation.isWrite() && attemptCount.incrementAndGet() <= 6) {
                 writeChanges(105, 140);
                 throw new IOException("an injected error");
               }
@@ -906,6 +906,69 @@ class ArchiveTest {
   }
 
   @Test
+  void rerunOfAPromotionMarksTheArchiveAfterAnInterruptedRehearsal() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          var marks = new PromotionMarks(archive);
+          String standbyId = connection.map.getClusterId();
+          marks.writeMark(standbyId, /* isRehearsal= */ true, 105);
+          createStandby(connection).promoteCluster(null);
+          // The state after a promotion that could not write its mark.
+          archive.deleteFiles(List.of("promotion-" + standbyId + ".takeover"));
+          assertThat(marks.listTakeovers()).isEmpty();
+
+          createStandby(connection).promoteCluster(null);
+
+          assertThat(marks.listTakeovers()).containsExactly(standbyId);
+        });
+  }
+
+  @Test
+  void fenceDoesNotTrustAStandbyWhosePromotionHasNoMarkYet() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          assertThat(createStandby(connection).readTimestamp()).isEqualTo(105);
+          var checkCount = new AtomicInteger();
+          var target =
+              new InterceptedTarget(
+                  archive.target(),
+                  (operation, _) -> {
+                    if (operation.isWrite() && checkCount.getAndIncrement() == 0) {
+                      assertThatThrownBy(createStandby(connection)::readTimestamp)
+                          .hasMessageContaining("a promotion of the standby has begun");
+                    }
+                  });
+          var errors = new PrintWriter(Writer.nullWriter());
+
+          new Standby(connection, Archive.openArchive(target), errors).promoteCluster(105L);
+
+          assertThat(checkCount).hasPositiveValue();
+        });
+  }
+
+  @Test
+  void oneFailedWriteLeavesNoEmptyMark() throws Exception {
+    writeFullBackup();
+    writeChanges(100, 105);
+    var hasFailed = new AtomicBoolean();
+    var target =
+        new InterceptedTarget(
+            archive.target(),
+            (operation, _) -> {
+              if (operation.isWrite() && !hasFailed.getAndSet(true)) {
+                throw new IOException("an injected error");
+              }
+            });
+    var marks = new PromotionMarks(Archive.openArchive(target));
+
+    marks.writeMark("standby", /* isRehearsal= */ false, 105);
+
+    assertThat(marks.hasAllCommits("standby", 105)).isTrue();
+  }
+
+  @Test
   void limitAtTheTimestampOfAMarkKeepsItsProof() throws Exception {
     writeFullBackup();
     writeChanges(100, 140, createAdd(110));
@@ -979,6 +1042,68 @@ class ArchiveTest {
     archive.target().writeFile("dates/history", "damaged");
     assertThatCode(() -> new ArchiveDates().loadCorrection(archive.target()))
         .doesNotThrowAnyException();
+  }
+
+  /** The new feed starts above the archive's end, so the first write is that of a gap. */
+  @Test
+  void backupKnowsTheLeadWhileItCannotRecordAGap() throws Exception {
+    runOnNewCluster(
+        (request, next) -> next.apply(request).thenApply(ArchiveTest::addLead),
+        connection -> {
+          archive =
+              Archive.openForWriting(
+                  new DirectoryTarget(directory.resolve("own")), connection.map.getClusterId());
+          writeFullBackup();
+          writeChanges(100, 105);
+          var fullStore =
+              new InterceptedTarget(
+                  archive.target(),
+                  (operation, _) -> {
+                    if (operation.isWrite()) {
+                      throw new IOException("No space left on device");
+                    }
+                  });
+          var errors = new PrintWriter(Writer.nullWriter());
+          var intervals = new ConcurrentLinkedQueue<Range<Long>>();
+          var backup =
+              new ContinuousBackup(
+                  connection,
+                  Archive.openArchive(fullStore),
+                  new ContinuousBackup.Schedule(
+                      Duration.ofMillis(100), Duration.ofDays(1), Duration.ofDays(7)),
+                  () -> new FullBackupWriter(connection, RateLimiter.create(1e9), false, errors),
+                  intervals::add,
+                  errors);
+          try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            var result =
+                executor.submit(
+                    () -> {
+                      backup.runUntilInterrupted();
+                      return 0;
+                    });
+            try {
+              Conditions.waitUntil(
+                  "the reported end excludes the lead",
+                  Duration.ofMinutes(1),
+                  () -> intervals.stream().anyMatch(interval -> interval.upperEndpoint() == 55));
+            } finally {
+              result.cancel(true);
+            }
+          }
+        });
+  }
+
+  private static Response addLead(Response response) {
+    Response.Builder result = response.toBuilder();
+    if (response.hasMaintenanceState()) {
+      result
+          .getMaintenanceStateBuilder()
+          .getClockHistoryBuilder()
+          .addCorrectionsBuilder()
+          .setTimestamp(105)
+          .setLeadInterval(50);
+    }
+    return result.build();
   }
 
   @Test
@@ -1372,7 +1497,7 @@ class ArchiveTest {
       }
       new Manifest(
               Manifest.FORMAT_VERSION,
-              "cluster",
+              archive.clusterId(),
               "",
               Long.toString(snapshot),
               0,

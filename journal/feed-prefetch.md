@@ -33,7 +33,7 @@ The least lag is that of the resolved timestamp, plus a poll, plus a page. The b
 
 A page suggests the length of the next interval, so the estimate is written once. An interval aims at half of the page's limit, since the rest of one that overflows costs another round trip. It never exceeds that limit, which bounds a reader's memory; a larger transaction takes a plain read. One rule covers gaps, bursts and a wrong estimate: the reader always has reads for the earliest intervals, and drops the latest to make room.
 
-Intervals need no resolving round. A busy reader polls for the resolved timestamp beside them, ten times a second. With the poll inside a page's read, the lag would have had two page latencies more. An idle feed keeps the plain read, which asks only the shards that have changes.
+Intervals need no resolving round. A busy reader polls for the resolved timestamp beside them, ten times a second. With the poll inside a page's read, the lag would have had two page latencies more. An idle feed keeps the plain read, which asks only the shards that have changes. So does a consumer that takes longer for a page than a read does ([H1070](bugs/H1070-read-ahead-starves-a-slow-consumer.md)); the runs below precede that rule.
 
 ## Runs
 

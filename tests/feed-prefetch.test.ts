@@ -134,3 +134,77 @@ for (const pollDelayMillis of [900, 1000, 1100, 1200, 1300])
     const commits = createCommits(20_000).filter((_, index) => index % 10 === 0);
     await consumeCommits(context, commits, { pollDelayMillis, pauseMillis: 1050 });
   });
+
+interface Handler {
+  getHandlerMillis: (pageIndex: number) => number;
+  /** No reply arrives while the handler runs. */
+  isBlocking?: boolean;
+  firstReadMillis?: number;
+}
+
+/** Returns the commit count of each page, and the most reads in flight during the last ten. */
+async function consumeBacklog(
+  context: TestContext,
+  pageCount: number,
+  { getHandlerMillis, isBlocking = false, firstReadMillis = LATENCY_MILLIS }: Handler,
+): Promise<{ commitCounts: number[]; maxReadCount: number }> {
+  const advanceTime = enableVirtualTime(context);
+  const commits = createCommits(200 * pageCount);
+  const timestamps: number[] = [];
+  const commitCounts: number[] = [];
+  let handler = Promise.resolve();
+  let readCount = 0;
+  let maxReadCount = 0;
+  const prefetcher = new FeedPrefetcher(
+    async (request) => {
+      readCount++;
+      if (commitCounts.length >= pageCount - 10) maxReadCount = Math.max(maxReadCount, readCount);
+      await sleep(request.position ? LATENCY_MILLIS : firstReadMillis);
+      if (isBlocking) await handler;
+      readCount--;
+      return createPage(commits, request, 1000 * commits.length);
+    },
+    // A read that waits for a handler of 5 s exceeds this timeout.
+    new FeedPageSizer(PAGE_BYTES, 4000),
+  );
+  void (async () => {
+    while (commitCounts.length < pageCount) {
+      const { transactions } = await prefetcher.readPage();
+      timestamps.push(...transactions.map(({ commit_timestamp }) => Number(commit_timestamp)));
+      handler = sleep(getHandlerMillis(commitCounts.push(transactions.length) - 1));
+      await handler;
+    }
+  })();
+  while (commitCounts.length < pageCount && performance.now() < 120_000) await advanceTime();
+  assert.equal(commitCounts.length, pageCount);
+  assert.deepEqual(
+    timestamps,
+    commits.slice(0, timestamps.length).map(({ timestamp }) => timestamp),
+  );
+  return { commitCounts, maxReadCount };
+}
+
+/** An interval has half as many. */
+const PLAIN_COMMIT_COUNT = 101;
+
+for (const [name, pageCount, fullPageCount, handler] of [
+  ["a slow handler", 30, 20, { getHandlerMillis: () => 300 }],
+  ["a handler that blocks for 5 s", 8, 8, { getHandlerMillis: () => 5000, isBlocking: true }],
+  [
+    "a blocking handler after a slow first read",
+    170,
+    15,
+    { getHandlerMillis: () => 300, isBlocking: true, firstReadMillis: 3000 },
+  ],
+] satisfies [string, number, number, Handler][])
+  test(`${name} gets the pages of plain reads`, async (context) => {
+    const { commitCounts } = await consumeBacklog(context, pageCount, handler);
+    assert.equal(Math.min(...commitCounts.slice(-fullPageCount)), PLAIN_COMMIT_COUNT);
+  });
+
+test("a handler that is fast again gets parallel reads", async (context) => {
+  const { maxReadCount } = await consumeBacklog(context, 80, {
+    getHandlerMillis: (pageIndex) => (pageIndex === 20 ? 5000 : 5),
+  });
+  assert.ok(maxReadCount > 4);
+});

@@ -7,6 +7,12 @@ export const POLL_INTERVAL_MILLIS = 100;
 const BUSY_MILLIS = 1000;
 /** The suggested_span of an empty page is this multiple of its own. */
 const MAX_SPAN_GROWTH = 4n;
+/** The newest sample's weight in handlerMillis is the reciprocal of this. */
+const SMOOTHING_DIVISOR = 4;
+/** A handler that takes longer gets plain reads, however long a read takes. */
+const MAX_HANDLER_MILLIS = 1000;
+/** A plain read measures readMillis again once the handler has run for this multiple of it. */
+const READ_DECAY_DIVISOR = 32;
 
 /** The fields that differ among the reads of one consumer. */
 export interface PageRequest {
@@ -26,7 +32,8 @@ interface IntervalRead {
 /**
  * Returns the consecutive pages of one part of a feed, and reads ahead. It divides the available
  * commit timestamps into intervals, and reads several at the same time. A plain read has no
- * interval, and runs alone. The Java client's FeedPrefetcher has the same rules.
+ * interval, and runs alone. It returns a fuller page, so a caller that takes longer for a page than
+ * a read does gets plain reads. The Java client's FeedPrefetcher has the same rules.
  */
 export class FeedPrefetcher {
   readonly #sendRequest: (request: PageRequest) => Promise<FeedPage>;
@@ -42,6 +49,12 @@ export class FeedPrefetcher {
   #span = 0n;
   #busyEndMillis = 0;
   #isPolling = false;
+  /** When readPage returned the page that the caller is processing. */
+  #returnMillis: number | undefined;
+  /** The moving average of the time from a page's return to the next call. */
+  #handlerMillis = 0;
+  /** Of the last plain read, since a synchronous handler delays the replies of the others. */
+  #readMillis = 0;
   #wakeCaller: (() => void) | undefined;
 
   constructor(sendRequest: (request: PageRequest) => Promise<FeedPage>, sizer: FeedPageSizer) {
@@ -55,9 +68,11 @@ export class FeedPrefetcher {
 
   /** Returns the next page, after a pause if the feed had nothing more. One call at a time. */
   async readPage(): Promise<FeedPage> {
+    this.#recordHandlerTime();
     try {
       const page = (await this.#takeInterval()) ?? (await this.#readPlainPage());
       this.#startIntervals(false);
+      this.#returnMillis = performance.now();
       return page;
     } catch (error) {
       this.#discardReads(0);
@@ -65,6 +80,21 @@ export class FeedPrefetcher {
       this.#sizer.recordFailure();
       throw error;
     }
+  }
+
+  #recordHandlerTime(): void {
+    if (this.#returnMillis === undefined) return;
+    const elapsedMillis = performance.now() - this.#returnMillis;
+    this.#returnMillis = undefined;
+    this.#handlerMillis += (elapsedMillis - this.#handlerMillis) / SMOOTHING_DIVISOR;
+    this.#readMillis -= elapsedMillis / READ_DECAY_DIVISOR;
+    // The sizer must not count the handler's time against the reads that it may have blocked.
+    if (this.#handlerMillis > MAX_HANDLER_MILLIS) this.#discardReads(0);
+  }
+
+  /** Returns whether the caller takes longer for a page than a read does. */
+  #isHandlerSlower(): boolean {
+    return this.#handlerMillis > this.#readMillis;
   }
 
   #advancePosition(page: FeedPage): FeedPage {
@@ -106,7 +136,9 @@ export class FeedPrefetcher {
       ...(this.#lastPage && { position: this.#lastPage.position }),
       size_bytes: this.#sizer.sizeBytes,
     });
-    this.#sizer.recordPage(performance.now() - startMillis);
+    const elapsedMillis = performance.now() - startMillis;
+    this.#sizer.recordPage(elapsedMillis);
+    this.#readMillis = Math.min(elapsedMillis, MAX_HANDLER_MILLIS);
     this.#availableTimestamp = BigInt(page.available_timestamp ?? 0);
     this.#span = BigInt(page.suggested_span ?? 0);
     if (this.#lastPage) this.#recordFill(page, BigInt(this.#lastPage.resolved_timestamp));
@@ -121,6 +153,7 @@ export class FeedPrefetcher {
     let timestamp = BigInt(this.#lastPage.resolved_timestamp);
     for (let index = 0; index < readCount; index++) {
       let read = this.#reads[index];
+      if (!read && this.#isHandlerSlower()) return false;
       const gapEnd = read?.afterTimestamp ?? this.#availableTimestamp;
       if (timestamp < gapEnd) {
         const spanEnd = timestamp + this.#span;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Returns the consecutive pages of one part of a feed, and reads ahead. It divides the available
  * commit timestamps into intervals, which different nodes serve at the same time. A <i>plain</i>
- * read has no interval, and runs alone. See journal/feed-prefetch.md.
+ * read has no interval, and runs alone. It returns a fuller page, so a caller that takes longer for
+ * a page than a read does gets plain reads. See journal/feed-prefetch.md.
  *
  * <p>All state belongs to the client's scheduler.
  */
@@ -23,6 +24,12 @@ public final class FeedPrefetcher {
 
   /** For this long after a busy page, polls with resolve_only replace the plain reads. */
   private static final long BUSY_NANOS = 1_000_000_000;
+
+  /** The newest sample's weight in handlerNanos and readNanos is the reciprocal of this. */
+  private static final int SMOOTHING_DIVISOR = 4;
+
+  /** A handler that takes longer gets plain reads, however long a read takes. */
+  private static final long MAX_HANDLER_NANOS = 1_000_000_000;
 
   private static final class Read {
     final ReadFeedRequest request;
@@ -85,6 +92,15 @@ public final class FeedPrefetcher {
   /** Set by readBoundedPage: an interval replaces each plain read. */
   private boolean isBounded;
 
+  /** When the page that the caller is processing was returned. */
+  private @Nullable Long returnNanos;
+
+  /** The moving average of the time from a page's return to the next call. */
+  private long handlerNanos;
+
+  /** The moving average of a page's latency. */
+  private long readNanos;
+
   private @Nullable CompletableFuture<FeedPage> result;
 
   FeedPrefetcher(CedartxClient client, ReadFeedRequest template, long maxBufferBytes) {
@@ -133,6 +149,14 @@ public final class FeedPrefetcher {
       page.completeExceptionally(
           new IllegalStateException("readPage was called before the previous page had arrived"));
       return;
+    }
+    if (returnNanos != null) {
+      handlerNanos += (getNowNanos() - returnNanos - handlerNanos) / SMOOTHING_DIVISOR;
+      returnNanos = null;
+    }
+    boolean hasIntervals = !reads.isEmpty() && !reads.get(0).isPlain();
+    if (hasIntervals && limit == Long.MAX_VALUE && handlerNanos > MAX_HANDLER_NANOS) {
+      discardReads(0);
     }
     if (!startPosition.equals(position)) {
       discardReads(0);
@@ -194,6 +218,7 @@ public final class FeedPrefetcher {
     position = page.getPosition();
     resolvedTimestamp = page.getResolvedTimestamp();
     isCaughtUp = page.getCaughtUp();
+    returnNanos = getNowNanos();
     startReads(/* isAfterPoll= */ false);
     waitingResult.complete(page);
   }
@@ -226,6 +251,10 @@ public final class FeedPrefetcher {
     String previousPosition = position;
     long previousTimestamp = resolvedTimestamp;
     for (int index = 0; index < readCount; index++) {
+      // mutation feed-slow-handler: replace condition with `false`
+      if (index == reads.size() && maxTimestamp == Long.MAX_VALUE && isHandlerSlower()) {
+        return false;
+      }
       long gapEnd =
           index < reads.size() ? reads.get(index).request.getAfterTimestamp() : endTimestamp;
       if (previousTimestamp < gapEnd) {
@@ -255,6 +284,12 @@ public final class FeedPrefetcher {
     return false;
   }
 
+  /** Returns whether the caller takes longer for a page than a read does. */
+  private boolean isHandlerSlower() {
+    long runningNanos = returnNanos == null ? 0 : getNowNanos() - returnNanos;
+    return Math.max(handlerNanos, runningNanos) > Math.min(readNanos, MAX_HANDLER_NANOS);
+  }
+
   private ReadFeedRequest.Builder createRequest(String startPosition) {
     return template.toBuilder().setPosition(startPosition).setSizeBytes(sizer.getSizeBytes());
   }
@@ -281,6 +316,7 @@ public final class FeedPrefetcher {
   }
 
   private void recordPage(Read read, FeedPage page, long elapsedNanos) {
+    readNanos += (elapsedNanos - readNanos) / SMOOTHING_DIVISOR;
     if (sizer.isBusy(page)) {
       busyEndNanos = getNowNanos() + BUSY_NANOS;
     }

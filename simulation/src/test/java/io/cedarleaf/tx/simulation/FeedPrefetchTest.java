@@ -47,6 +47,7 @@ class FeedPrefetchTest extends ScriptedTest {
   private final List<TransactionId> receivedIds = new ArrayList<>();
   private long maxLagNanos;
   private boolean isStopped;
+  private Duration handlerDuration = Duration.ZERO;
 
   @BeforeEach
   void createFeed() {
@@ -83,6 +84,22 @@ class FeedPrefetchTest extends ScriptedTest {
     cluster.runFor(SECOND.multipliedBy(3));
 
     assertThat(receivedIds.size()).isEqualTo(commits.size());
+    finishReader();
+  }
+
+  @Test
+  @DetectsMutation(name = "feed-slow-handler", rule = "A slow handler gets plain reads.")
+  void slowHandlerGetsFullPages() {
+    handlerDuration = SECOND;
+    sendSaves(SAVES_PER_SECOND);
+    cluster.runFor(SECOND);
+
+    startReader();
+    cluster.runUntil(() -> pages.size() >= 20, SECOND.multipliedBy(60));
+
+    // An interval has 14 saves.
+    assertThat(receivedIds.size()).isGreaterThan(20 * 19);
+    handlerDuration = Duration.ZERO;
     finishReader();
   }
 
@@ -204,8 +221,13 @@ class FeedPrefetchTest extends ScriptedTest {
               if (page != null) {
                 recordPage(page);
               }
-              if (!isStopped) {
+              if (isStopped) {
+                return;
+              }
+              if (handlerDuration.isZero()) {
                 readPages(reader);
+              } else {
+                client.getScheduler().schedule(handlerDuration.toNanos(), () -> readPages(reader));
               }
             });
   }

@@ -25,7 +25,7 @@ Only the chosen ones were built. The others were compared by reading.
 |---|---|
 | A power cut, a torn tail or a failed sync | A slot has only ends whose syncs have succeeded. A torn slot fails its checksum |
 | A damaged log | The comparison uses `log.end`, which still has the end |
-| A deleted or replaced log | The slot names the log's ID. An outdated log writes no slot until it is adopted |
+| A deleted or replaced log | The slot names the log's ID. An outdated log writes no slot until it is adopted, and then uses its loop's [other slot](bugs/L1100-replacement-overwrites-log-ends.md) |
 | A return to 0.8.0, and another upgrade | A slot counts only within one increment of its loop's counter. Otherwise a log that restarted its sequence under 0.8.0 would be behind it |
 | A deliberate return to copies | A slot counts only beside its directory's outside counter, so the deletion of that file is still enough |
 | A missing, read-only or full outside directory | The slot stays behind. The node warns, and retries at each increment |

@@ -24,15 +24,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the durable end of one loop's log outside the data directory, before each acknowledgment.
- * That exposes a copy from after the last increment of the {@link RollbackDetector}. The file has a
- * slot for each loop, and is never synced: a kill keeps the page cache, and a power cut leaves a
- * slot behind its log.
+ * That exposes a copy from after the last increment of the {@link RollbackDetector}. The file is
+ * never synced: a kill keeps the page cache, and a power cut leaves a slot behind its log.
+ *
+ * <p>Each loop has one slot for even log IDs and one for odd ones, so that a new log can keep the
+ * end of the log that it replaces.
  *
  * <p>The file is not mapped, because a stalled page fault would block the JVM's safepoints.
  */
 public final class LogEndWitness {
   /** The log with logId was the current one at the increment to counterValue. */
   private record Increment(long logId, long counterValue) {}
+
+  private record Slot(Increment increment, LogEnd end) {}
 
   /** Divides a sector, so that no slot spans two. */
   private static final int SLOT_BYTES = 64;
@@ -92,17 +96,23 @@ public final class LogEndWitness {
    * counter, and a later one by the outside counter, unless an operator has deleted that.
    */
   static LogEnd decodeEnd(byte[] fileBytes, int loopIndex, long logId, long counterValue) {
-    int offset = Math.min(loopIndex * SLOT_BYTES, fileBytes.length);
-    byte[] slot = Arrays.copyOfRange(fileBytes, offset, offset + SLOT_BYTES);
-    ByteBuffer fields = ByteBuffer.wrap(slot);
-    var stored = new Increment(fields.getLong(), fields.getLong());
-    var end = new LogEnd(fields.getLong(), fields.getLong());
+    Slot slot = decodeSlot(fileBytes, loopIndex, logId);
     // mutation rollback-log-end-increment: replace `<= 1` with `>= 0`
-    return stored.logId() == logId
-            && Math.abs(stored.counterValue() - counterValue) <= 1
-            && Bytes.indexOf(slot, encodeSlot(stored, end)) == 0
-        ? end
+    return slot != null
+            && slot.increment().logId() == logId
+            && computeDistance(slot, counterValue) <= 1
+        ? slot.end()
         : LogEnd.ZERO;
+  }
+
+  /**
+   * Returns the parity of the log IDs that do not overwrite the loop's slot whose increment is
+   * nearest to keptCounterValue.
+   */
+  static int selectIdParity(byte[] fileBytes, int loopIndex, long keptCounterValue) {
+    long evenDistance = computeDistance(decodeSlot(fileBytes, loopIndex, 0), keptCounterValue);
+    long oddDistance = computeDistance(decodeSlot(fileBytes, loopIndex, 1), keptCounterValue);
+    return evenDistance < oddDistance ? 1 : 0;
   }
 
   /** Must precede the writes of counterValue. Nothing is stored before the first call. */
@@ -196,7 +206,7 @@ public final class LogEndWitness {
       ByteBuffer slot = ByteBuffer.wrap(encodeSlot(current, end));
       while (target != null && slot.hasRemaining()) {
         // mutation rollback-log-end-write: replace statement with `slot.get();`
-        target.write(slot, (long) loopIndex * SLOT_BYTES + slot.position());
+        target.write(slot, (long) computeOffset(loopIndex, current.logId()) + slot.position());
       }
       failedIncrement = null;
     } catch (IOException e) {
@@ -252,6 +262,24 @@ public final class LogEndWitness {
     } catch (IOException e) {
       logger.warn("Cannot close {}: {}", file, e.toString());
     }
+  }
+
+  private static int computeOffset(int loopIndex, long logId) {
+    return (2 * loopIndex + Math.floorMod(logId, 2)) * SLOT_BYTES;
+  }
+
+  private static long computeDistance(@Nullable Slot slot, long counterValue) {
+    return slot == null ? Long.MAX_VALUE : Math.abs(slot.increment().counterValue() - counterValue);
+  }
+
+  /** Returns the slot for the parity of logId, or null if it is absent or damaged. */
+  private static @Nullable Slot decodeSlot(byte[] fileBytes, int loopIndex, long logId) {
+    int offset = Math.min(computeOffset(loopIndex, logId), fileBytes.length);
+    byte[] bytes = Arrays.copyOfRange(fileBytes, offset, offset + SLOT_BYTES);
+    ByteBuffer fields = ByteBuffer.wrap(bytes);
+    var stored = new Increment(fields.getLong(), fields.getLong());
+    var end = new LogEnd(fields.getLong(), fields.getLong());
+    return Bytes.indexOf(bytes, encodeSlot(stored, end)) == 0 ? new Slot(stored, end) : null;
   }
 
   private static byte[] encodeSlot(Increment increment, LogEnd end) {

@@ -28,6 +28,8 @@ final class LogIdentity {
   /** Whether the log in path is the one that position names. */
   private boolean isAdopted;
 
+  private int newIdParity;
+
   /** position is from the counter of the loop whose log is in path. */
   LogIdentity(Path path, Position position) throws IOException {
     this.path = path;
@@ -61,6 +63,11 @@ final class LogIdentity {
     }
   }
 
+  /** Sets the parity of a new ID, 0 or 1, which selects its slot in a {@link LogEndWitness}. */
+  void setNewIdParity(int parity) {
+    newIdParity = parity;
+  }
+
   /** Returns the names in the log's directory, without creating it. */
   List<String> listFiles() throws IOException {
     return Files.isDirectory(path) ? new DiskDirectory(path).listFiles() : List.of();
@@ -88,7 +95,7 @@ final class LogIdentity {
     long logId = position.logId();
     if (!isAdopted) {
       discardId();
-      logId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+      logId = 2 * new SecureRandom().nextLong(1, Long.MAX_VALUE / 2) + newIdParity;
     }
     Path file = path.resolve(formatName(logId));
     if (Files.isDirectory(path) && Files.notExists(file)) {

@@ -270,7 +270,10 @@ public final class RollbackDetector implements Closeable {
     }
     // mutation rollback-deleted-counter: replace condition with `true`
     if (getOwnValue(witness) > 0) {
-      advanceLogEnds(readWitnessBytes(LogEndWitness.resolveFile(witnessFile)));
+      byte[] logEndBytes = readWitnessBytes(LogEndWitness.resolveFile(witnessFile));
+      advanceLogEnds(logEndBytes);
+      // mutation rollback-kept-log-end: delete statement
+      preserveReplacedLogEnds(logEndBytes);
     }
     // mutation rollback-earlier-log-ends: delete statement
     advanceLogEnds(readEarlierLogEnds());
@@ -291,6 +294,16 @@ public final class RollbackDetector implements Closeable {
       long value = readCounter(counterFiles.get(loopIndex)).map(Counter::value).orElse(0L);
       log.advanceEnd(
           LogEndWitness.decodeEnd(fileBytes, loopIndex, log.getPosition().logId(), value));
+    }
+  }
+
+  /**
+   * Keeps new logs from overwriting the slots of the directory that can still return as current.
+   */
+  private void preserveReplacedLogEnds(byte[] fileBytes) {
+    long value = dormantGroups.groups().isEmpty() ? counter.value() : dormantGroups.baseValue();
+    for (int loopIndex = 0; loopIndex < logs.size(); loopIndex++) {
+      logs.get(loopIndex).setNewIdParity(LogEndWitness.selectIdParity(fileBytes, loopIndex, value));
     }
   }
 

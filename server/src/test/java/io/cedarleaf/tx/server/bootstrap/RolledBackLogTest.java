@@ -77,6 +77,7 @@ class RolledBackLogTest {
   private Path logDirectory;
   private DiskDirectory marks;
   private long term;
+  private NodeMetadata nodeMetadata = createMetadata();
 
   @BeforeEach
   void createDataDirectory() throws Exception {
@@ -139,6 +140,61 @@ class RolledBackLogTest {
     useDirectory(Files.move(runNodeUntilKill(), parent.resolve("data")));
     runNode();
     assertThat(listMarks()).contains("1.outdated");
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-kept-log-end",
+      rule = "A replacement keeps the log ends of the directory that its dormant groups accept.")
+  void recognizesADirectoryFromJustBeforeAKillAfterAReplacement() throws Exception {
+    Path copy = runNodeUntilKill();
+    runReplacementUntilKill();
+
+    useDirectory(copy);
+    runNode();
+
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  @Test
+  void acceptsTheKilledDirectoryForTheDormantGroupsOfItsReplacement() throws Exception {
+    Path original = dataDirectory;
+    runNodeUntilKill();
+    runReplacementUntilKill();
+
+    useDirectory(original);
+    runNode();
+
+    assertThat(listMarks()).contains("3.outdated").doesNotContain("0.outdated", "1.outdated");
+  }
+
+  @Test
+  void recognizesADirectoryFromJustBeforeAKillAfterTwoLogsOfAReplacement() throws Exception {
+    Path copy = runNodeUntilKill();
+    runReplacementUntilKill();
+    runNodeUntilKill();
+    removeLog();
+    runNodeUntilKill();
+
+    useDirectory(copy);
+    runNode();
+
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  /** The original is dormant in group 3, for which the replacement can return. */
+  @Test
+  void recognizesAReplacementFromJustBeforeAKillAfterTheOriginalHasReturned() throws Exception {
+    Path original = dataDirectory;
+    runNodeUntilKill();
+    Path copy = runReplacementUntilKill();
+    useDirectory(original);
+    runNodeUntilKill();
+
+    useDirectory(copy);
+    runNode();
+
+    assertThat(listMarks()).contains("3.outdated");
   }
 
   /** The other loop increments the counter while the first copy runs. */
@@ -242,7 +298,7 @@ class RolledBackLogTest {
     runNode();
     Path replacedLog = copyLog();
     restoreLog(oldLog);
-    runNodeUntilParticipation();
+    runNodeUntilParticipation(1);
 
     restoreLog(replacedLog);
     runNode();
@@ -255,7 +311,7 @@ class RolledBackLogTest {
     Path oldLog = copyLog();
     runNode();
     restoreLog(oldLog);
-    runNodeUntilParticipation();
+    runNodeUntilParticipation(1);
     runNode();
     assertThat(listMarks()).contains("1.outdated").doesNotContain("0.outdated");
 
@@ -451,7 +507,7 @@ class RolledBackLogTest {
       detector.startCounting(
           () -> {
             checkState(!isKilled.getAndSet(true), "the node was killed");
-            return createMetadata().getClusterMap();
+            return nodeMetadata.getClusterMap();
           },
           loopIndex -> (loopIndex == 0 ? firstLog : secondLog).getDurableEnd());
       Path copy = copyDirectory(dataDirectory);
@@ -462,13 +518,30 @@ class RolledBackLogTest {
     }
   }
 
-  /** Runs the node, whose replica of group 1 answers a leader, but keeps its mark. */
-  private void runNodeUntilParticipation() throws Exception {
+  /**
+   * Adds groups 2 and 3, and runs an empty directory in which only group 3, of loop 1, recovers.
+   * Returns the result of runNodeUntilKill.
+   */
+  private Path runReplacementUntilKill() throws Exception {
+    NodeMetadata.Builder builder = nodeMetadata.toBuilder();
+    builder.getClusterMapBuilder().getVersionsBuilder().setActive(2);
+    builder.getClusterMapBuilder().addShardsBuilder().addNodeIds(0);
+    builder.getClusterMapBuilder().addShardsBuilder().addNodeIds(0);
+    nodeMetadata = builder.build();
+    useDirectory(volume.resolve("replacement"));
+    runNodeUntilParticipation(3);
+    marks.deleteFile("3.outdated");
+    marks.deleteFile("3.dormant");
+    return runNodeUntilKill();
+  }
+
+  /** Runs the node, whose replica of group answers a leader, but keeps its mark. */
+  private void runNodeUntilParticipation(int group) throws Exception {
     try (var detector = createDetector();
         var firstLog = openLog(0);
         var secondLog = openLog(1)) {
       startCounting(detector, firstLog, secondLog);
-      detector.recordParticipation(1, Duration.ofMinutes(1)).join();
+      detector.recordParticipation(group, Duration.ofMinutes(1)).join();
     }
   }
 
@@ -525,15 +598,15 @@ class RolledBackLogTest {
 
   /** Returns a detector that has checked dataDirectory. */
   private RollbackDetector createDetector() throws Exception {
-    var detector = new RollbackDetector(dataDirectory, marks, createMetadata());
+    var detector = new RollbackDetector(dataDirectory, marks, nodeMetadata);
     detector.markReplicasIfRolledBack();
     return detector;
   }
 
-  private static void startCounting(RollbackDetector detector, WriteAheadLog... logs)
+  private void startCounting(RollbackDetector detector, WriteAheadLog... logs)
       throws InterruptedException {
     detector.startCounting(
-        createMetadata()::getClusterMap, loopIndex -> logs[loopIndex].getDurableEnd());
+        nodeMetadata::getClusterMap, loopIndex -> logs[loopIndex].getDurableEnd());
   }
 
   private WriteAheadLog openLog(int loopIndex) throws IOException {

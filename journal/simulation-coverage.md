@@ -188,7 +188,15 @@ These seeds failed, at 311584e7 unless noted. None showed a loss or a wrong answ
 |---|---|---|---|
 | 688 | A move still runs | The harness. A heartbeat of a destroyed node arrived 7 s late, and the planner started three moves to that node. 96 ms later, the harness's `max_move_count` of 0 took effect, under which no move gets another target | Passes with the change of `MembershipFaults.disableMoves` below |
 | 6408 | The map does not settle | The harness, as before 0.8.0. Its 17 moves run one at a time and take 156 s together; the longest takes 41 s | Passes with `MoveDeadline` |
+| 17786 | A node never becomes ready | The product: a snapshot's verification reads more slowly than a feed's rows grow | Fixed: [H975](bugs/H975-verification-follows-a-growing-range.md) |
 | 21813, at 8f968e27 | A node never becomes ready | The product, with the test release only: a damaged replica refuses a snapshot at index 0 for its version | Fixed: [H976](bugs/H976-empty-snapshot-has-version-1.md) |
+| 24201, at fb879909 | A node never becomes ready | H975 and the harness. The verification followed new final records for about 30 s, and the larger snapshot was installed shortly before the timeout. The replica was then gaining about 550 entries a second on a lag of 17,000, but the wait is extended only if a snapshot advances as it expires | Passes at 0b0f3f4e. The wait is unchanged |
+| 25257, at fb879909 | A node never becomes ready | H975 without a feed: the cursor stayed among the final records, which are also ordered by time | Passes at 0b0f3f4e |
+| 26182, at fb879909 | A node never becomes ready | H975, in two groups. Before that, a follower that had installed a snapshot stored 139 entries a second while the leader appended 177, and fell out of the log. The seed permits 800 bytes in flight, the likely reason; no experiment confirmed it | Passes at 0b0f3f4e |
+| 26618, at fb879909 | The last backup does not finish | H975 and the harness. The verification followed new final records for about 55 s, and the load ran until the repair ended, for 37,777 commits. The backup was still reading 55 pages a second when its two minutes ended | Passes at 0b0f3f4e. The wait is unchanged |
+
+Seeds 24201, 25257, 26182 and 26618 also fail at 311584e7, so no later change caused them. Like 17786, they have chunks of 256 bytes, and a disk task takes 15 ms.
+With H975's fix applied to fb879909, all 6,853 seeds from 17,001 to 100,000 that have both settings pass. The longest, 54288, takes 249 simulated seconds.
 
 Both changes of the harness act only after the old timeout has expired, so a seed that passed before keeps its trace. Seeds 1 to 120 have the same trace digest with and without them.
 

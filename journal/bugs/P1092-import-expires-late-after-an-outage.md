@@ -9,4 +9,4 @@
 **Fix.** After a commit that took over 3 s, `ImportBatch` writes its expiring values again with the remaining time, on the condition that they are unchanged. It does that at most twice for a batch, so an import into a slow cluster ends.
 So the manual's "up to a second" was too strong, and now includes the commit's duration. An exact date needs a put with an absolute time, which would be a new feature.
 
-**Test.** `ImportExportTest#shortensTheTimeToLiveAfterADelayedCommit`.
+**Test.** `ImportExportTest#shortensTheTimeToLiveOfUnchangedValuesAfterADelayedCommit`. The first form of this fix caused [L1097](L1097-rewrite-undoes-a-change.md).

@@ -9,6 +9,8 @@
 | P1095 | After one transient write error, the mark stayed empty. A repeated `fence` then reported that a lossless switchover lacked commits | Every error counted as a full disk | The content is written twice before the fallback |
 | P1096 | A backup that had lost its feed restarted on a full store, and reported an end 8 h in the future | The write of the gap failed before the backup asked for the clocks' correction | It asks for that as soon as it has its feed |
 
+The next tester reached W1094 again. `unfence --force` also writes that second mark, and so had covered a later promotion of a standby whose first one was interrupted. The mark now names a timestamp, and covers only promotions up to that (`dismissalCoversOnlyThePromotionsBeforeIt`). A later `promote --at` with an earlier time, which cannot write its own mark, still counts as dismissed and warns of that.
+
 For P1095, a test for ENOSPC was rejected. A network volume reports that only at the sync, and a missing mark is worse than an empty one. Two errors in a row, followed by a success, still leave it empty.
 
 **Cost.** A rehearsal that is killed between serving and its second mark counts as incomplete, so a plain `promote` then fences the primary. That loses no commit.

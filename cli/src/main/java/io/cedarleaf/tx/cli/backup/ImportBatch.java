@@ -71,8 +71,17 @@ final class ImportBatch {
     final LongAdder expired = new LongAdder();
   }
 
-  /** The rest of one line. With a firstEntryIndex of 0, it replaces what the key holds. */
-  private record Write(JsonRecords.Line line, Version expectedVersion, int firstEntryIndex) {
+  /**
+   * The rest of one line. With a firstEntryIndex of 0, it replaces what the key holds.
+   *
+   * @param isRewrite whether the line is stored at expectedVersion, but with a late expiry
+   */
+  private record Write(
+      JsonRecords.Line line, Version expectedVersion, int firstEntryIndex, boolean isRewrite) {
+    Write(JsonRecords.Line line, Version expectedVersion, int firstEntryIndex) {
+      this(line, expectedVersion, firstEntryIndex, /* isRewrite= */ false);
+    }
+
     Key getKey() {
       return line.content().getKey();
     }
@@ -232,7 +241,7 @@ final class ImportBatch {
       if (endIndex < write.line.content().getEntriesCount()) {
         remaining.add(new Write(write.line, version, endIndex));
       } else if (rewritesExpiringValues && write.line.content().getExpiresAt() != 0) {
-        remaining.add(new Write(write.line, version, 0));
+        remaining.add(new Write(write.line, version, 0, /* isRewrite= */ true));
       } else {
         counts.written.increment();
       }
@@ -257,19 +266,36 @@ final class ImportBatch {
       return remaining;
     }
     if (code == RefusalCode.VALUE_LOST) {
-      Write write = resolveLostValue(candidates.getFirst().line);
+      Write first = candidates.getFirst();
+      Write write =
+          first.isRewrite
+              ? compareRewrite(first, KeyRecord.getDefaultInstance())
+              : resolveLostValue(first.line);
       return write == null ? List.of() : List.of(write);
     }
     ReadResult result =
         ClusterConnection.requireAccepted(describeWrites(candidates), response).getReadResult();
     for (int index = 0; index < candidates.size(); index++) {
+      Write candidate = candidates.get(index);
       Write write =
-          compareLine(candidates.get(index).line, result.getRecords(index), result.getSnapshot());
+          candidate.isRewrite
+              ? compareRewrite(candidate, result.getRecords(index))
+              : compareLine(candidate.line, result.getRecords(index), result.getSnapshot());
       if (write != null) {
         remaining.add(write);
       }
     }
     return remaining;
+  }
+
+  /** The line has applied, so any later change of its key stays. */
+  private @Nullable Write compareRewrite(Write rewrite, KeyRecord existing) {
+    if (existing.getKind() == RecordKind.VALUE
+        && existing.getVersion().equals(rewrite.expectedVersion)) {
+      return rewrite;
+    }
+    counts.written.increment();
+    return null;
   }
 
   private @Nullable Write compareLine(JsonRecords.Line line, KeyRecord existing, long snapshot)

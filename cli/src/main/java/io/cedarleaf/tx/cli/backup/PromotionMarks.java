@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.LongStream;
 
 /**
  * The files with which promotions tell the primary of an {@link Archive} about themselves. They are
@@ -21,7 +22,7 @@ record PromotionMarks(Archive archive) {
   /** That standby no longer follows, but the primary may serve. */
   private static final String REHEARSAL_SUFFIX = ".rehearsal";
 
-  /** That standby has been promoted, and no rerun may turn that into a takeover. */
+  /** Follows a standby's ID and a timestamp, up to which a completed promotion is no takeover. */
   private static final String COMPLETED_REHEARSAL_SUFFIX = ".rehearsed";
 
   /** Follows a standby's ID and a timestamp, above which that standby may get no commit. */
@@ -31,10 +32,7 @@ record PromotionMarks(Archive archive) {
 
   /** Also needed if no takeover is listed, because the upload of one may still be in transit. */
   void writeLimitMark(String standbyId, long timestamp) throws IOException {
-    archive
-        .reopenArchive()
-        .guardTarget()
-        .writeFileIfAbsent(PREFIX + standbyId + "." + timestamp + LIMIT_SUFFIX, "");
+    writeTimestampMark(standbyId, timestamp, LIMIT_SUFFIX);
   }
 
   /** Keeps an earlier mark. Without a limit, the standby gets the commits up to timestamp. */
@@ -55,15 +53,12 @@ record PromotionMarks(Archive archive) {
     target.writeFileIfAbsent(name, "");
   }
 
-  void completeRehearsal(String standbyId) throws IOException {
-    archive
-        .reopenArchive()
-        .guardTarget()
-        .writeFileIfAbsent(PREFIX + standbyId + COMPLETED_REHEARSAL_SUFFIX, "");
+  void completeRehearsal(String standbyId, long timestamp) throws IOException {
+    writeTimestampMark(standbyId, timestamp, COMPLETED_REHEARSAL_SUFFIX);
   }
 
-  boolean hasCompletedRehearsal(String standbyId) throws IOException {
-    return listStandbyIds(COMPLETED_REHEARSAL_SUFFIX).contains(standbyId);
+  boolean isCompletedRehearsal(String standbyId, long timestamp) throws IOException {
+    return listTimestamps(standbyId, COMPLETED_REHEARSAL_SUFFIX).anyMatch(end -> timestamp <= end);
   }
 
   /** Returns whether the archive shows that no transaction up to end follows that takeover. */
@@ -107,18 +102,29 @@ record PromotionMarks(Archive archive) {
   void dismissTakeovers() throws IOException {
     for (String standbyId : listTakeovers()) {
       writeMark(standbyId, /* isRehearsal= */ true, 0);
-      completeRehearsal(standbyId);
+      // The promotion may have been interrupted, and a later one is a takeover again.
+      completeRehearsal(standbyId, archive.listContent().getExpectedChangeEnd());
       archive.target().deleteFile(PREFIX + standbyId + TAKEOVER_SUFFIX);
     }
   }
 
+  private void writeTimestampMark(String standbyId, long timestamp, String suffix)
+      throws IOException {
+    archive
+        .reopenArchive()
+        .guardTarget()
+        .writeFileIfAbsent(PREFIX + standbyId + "." + timestamp + suffix, "");
+  }
+
   private long findLowestLimit(String standbyId) throws IOException {
+    return listTimestamps(standbyId, LIMIT_SUFFIX).min().orElse(Long.MAX_VALUE);
+  }
+
+  private LongStream listTimestamps(String standbyId, String suffix) throws IOException {
     String prefix = standbyId + ".";
-    return listStandbyIds(LIMIT_SUFFIX).stream()
+    return listStandbyIds(suffix).stream()
         .filter(stem -> stem.startsWith(prefix))
-        .mapToLong(stem -> requireNonNullElse(Longs.tryParse(stem.substring(prefix.length())), 0L))
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .mapToLong(stem -> requireNonNullElse(Longs.tryParse(stem.substring(prefix.length())), 0L));
   }
 
   private List<String> listStandbyIds(String suffix) throws IOException {

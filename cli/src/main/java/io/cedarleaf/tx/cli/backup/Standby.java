@@ -177,10 +177,10 @@ final class Standby {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        if (!isPromoted() || !marks.hasCompletedRehearsal(standbyId)) {
+        if (!isPromoted() || !marks.isCompletedRehearsal(standbyId, timestamp)) {
           marks.writeMark(standbyId, isRehearsal, timestamp);
           if (isRehearsal && isPromoted()) {
-            marks.completeRehearsal(standbyId);
+            marks.completeRehearsal(standbyId, timestamp);
           }
         } else if (!isRehearsal && !marks.listTakeovers().contains(standbyId)) {
           printMessage(

@@ -925,6 +925,29 @@ class ArchiveTest {
   }
 
   @Test
+  void dismissalCoversOnlyThePromotionsBeforeIt() throws Exception {
+    runOnNewCluster(
+        connection -> {
+          createStandby(connection).loadShards(directory);
+          var marks = new PromotionMarks(archive);
+          String standbyId = connection.map.getClusterId();
+          marks.writeMark(standbyId, /* isRehearsal= */ false, 105);
+          marks.dismissTakeovers();
+          writeChanges(105, 140);
+          createStandby(connection).promoteCluster(null);
+          // The state after a promotion that could not write its mark.
+          archive.deleteFiles(List.of("promotion-" + standbyId + ".takeover"));
+
+          createStandby(connection).promoteCluster(null);
+          assertThat(marks.listTakeovers()).containsExactly(standbyId);
+
+          marks.dismissTakeovers();
+          createStandby(connection).promoteCluster(null);
+          assertThat(marks.listTakeovers()).isEmpty();
+        });
+  }
+
+  @Test
   void fenceDoesNotTrustAStandbyWhosePromotionHasNoMarkYet() throws Exception {
     runOnNewCluster(
         connection -> {

@@ -10,18 +10,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.cli.backup.BackupFixture.Result;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.IdExpiredException;
+import io.cedarleaf.tx.client.RequestInterceptor;
 import io.cedarleaf.tx.server.json.JsonRecords;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -41,9 +45,10 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +56,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -392,39 +398,56 @@ class ImportExportTest {
     assertThat(readValue("busy")).isEqualTo("-7");
   }
 
-  @Test
-  void shortensTheTimeToLiveAfterADelayedCommit() throws Exception {
-    Key key = Steps.key("delayed", "");
-    var isDelayed = new AtomicBoolean();
-    ClientOptions options =
-        cluster
-            .createClientOptions()
-            .withInterceptor(
-                (request, next) -> {
-                  if (request.hasCommit() && !isDelayed.getAndSet(true)) {
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6));
-                  }
-                  return next.apply(request);
-                });
-    try (var connection = new ClusterConnection(options, Duration.ofSeconds(60), 1);
-        var progress = new Progress(new PrintWriter(Writer.nullWriter()), "import", 0)) {
-      var counts = new ImportBatch.Counts();
-      var batch =
-          new ImportBatch(
-              connection, new ImportClock(connection), ImportBatch.Action.FAIL, counts, 1 << 20);
-      long expiresAt = connection.fetchTimestamp() + Timestamps.toInterval(Duration.ofHours(1));
-      var content =
-          KeyRecord.newBuilder().setKey(key).setKind(RecordKind.VALUE).setExpiresAt(expiresAt);
-      assertThat(batch.tryAddLine(new JsonRecords.Line(1, content.build()))).isTrue();
+  /** An application changes two of the three values between the delayed commit and the next. */
+  @ParameterizedTest
+  @EnumSource(ImportBatch.Action.class)
+  void shortensTheTimeToLiveOfUnchangedValuesAfterADelayedCommit(ImportBatch.Action action)
+      throws Exception {
+    String partition = "delayed-" + action;
+    List<Key> keys =
+        Stream.of("unchanged", "deleted", "replaced")
+            .map(item -> Steps.key(partition, item))
+            .toList();
+    List<Step> changes =
+        List.of(
+            Steps.delete(keys.get(1), Versions.ANY),
+            Steps.put(keys.get(2), ByteString.copyFromUtf8("new"), Versions.ANY));
+    var commitCount = new AtomicInteger();
+    try (var writer = CedartxClient.connect(cluster.createClientOptions())) {
+      RequestInterceptor interceptor =
+          (request, next) -> {
+            int commitIndex = request.hasCommit() ? commitCount.getAndIncrement() : -1;
+            if (commitIndex == 0) {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6));
+            } else if (commitIndex > 0 && request.getCommit().getStepsCount() == 2 * keys.size()) {
+              writer.commit(writer.generateId(partition), changes).join();
+            }
+            return next.apply(request);
+          };
+      ClientOptions options = cluster.createClientOptions().withInterceptor(interceptor);
+      try (var connection = new ClusterConnection(options, Duration.ofSeconds(60), 1);
+          var progress = new Progress(new PrintWriter(Writer.nullWriter()), "import", 0)) {
+        var counts = new ImportBatch.Counts();
+        var batch =
+            new ImportBatch(connection, new ImportClock(connection), action, counts, 1 << 20);
+        long expiresAt = connection.fetchTimestamp() + Timestamps.toInterval(Duration.ofHours(1));
+        for (Key key : keys) {
+          var content =
+              KeyRecord.newBuilder().setKey(key).setKind(RecordKind.VALUE).setExpiresAt(expiresAt);
+          assertThat(batch.tryAddLine(new JsonRecords.Line(1, content.build()))).isTrue();
+        }
 
-      batch.commitLines(progress);
+        batch.commitLines(progress);
 
-      var read = Request.newBuilder().setRead(ReadRequest.newBuilder().addKeys(key));
-      KeyRecord stored = connection.execute(read.build()).getReadResult().getRecords(0);
-      assertThat(stored.getExpiresAt() - stored.getVersion().getTimestamp())
-          .isPositive()
-          .isLessThan(Timestamps.toInterval(Duration.ofHours(1).minusSeconds(4)));
-      assertThat(counts.written.sum()).isOne();
+        var read = Request.newBuilder().setRead(ReadRequest.newBuilder().addAllKeys(keys));
+        List<KeyRecord> stored = connection.execute(read.build()).getReadResult().getRecordsList();
+        assertThat(stored.get(0).getExpiresAt() - stored.get(0).getVersion().getTimestamp())
+            .isPositive()
+            .isLessThan(Timestamps.toInterval(Duration.ofHours(1).minusSeconds(4)));
+        assertThat(stored.get(1).getKind()).isEqualTo(RecordKind.ABSENT);
+        assertThat(stored.get(2).getValue().toStringUtf8()).isEqualTo("new");
+        assertThat(counts.written.sum()).isEqualTo(keys.size());
+      }
     }
   }
 

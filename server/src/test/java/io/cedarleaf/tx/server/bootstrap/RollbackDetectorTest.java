@@ -316,6 +316,27 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-takeover-increment",
+      rule = "A replacement's first increment passes a directory that is ahead of the witness.")
+  void recognizesAReplacedDirectoryThatWasAheadOfTheWitness() throws Exception {
+    byte[] staleBytes = Files.readAllBytes(witnessFile);
+    for (int index = 0; index < 20; index++) {
+      runNode(original, METADATA);
+    }
+    Files.write(witnessFile, staleBytes);
+    try (var detector =
+        createDetector(createEmptyDirectory("replacement"), Duration.ofMinutes(1))) {
+      detector.markReplicasIfRolledBack();
+      detector.startCounting(METADATA::getClusterMap, _ -> LogEnd.ZERO);
+      detector.recordParticipation(0, Duration.ofMinutes(1)).join();
+    }
+
+    assertThat(startsAsOldCopy(original)).isTrue();
+    assertThat(original.resolve("marks/1.outdated")).doesNotExist();
+  }
+
+  @Test
   void writesTheWitnessBeforeAParticipationCompletes() throws Exception {
     byte[] firstBytes = Files.readAllBytes(witnessFile);
     try (var detector =

@@ -15,7 +15,7 @@ Java averages the latency of all reads. It also counts the running handler's tim
 
 **Not chosen.** Merging buffered intervals does not help a blocked event loop, and two half-full pages often exceed `size_bytes`. Skipping polls while the buffer is long was built for handlers between a poll's and a read's latency. A simulated buffer drained without it too, so it was removed.
 
-**Test.** `FeedPrefetchTest#slowHandlerGetsFullPages`, and three cases that end in "gets the pages of plain reads" in `tests/feed-prefetch.test.ts`. In the tester's scripts, both clients now settle at a lag under 0.2 s.
+**Test.** `FeedPrefetchTest#slowHandlerGetsFullPages`, and three cases that end in "gets the pages of plain reads" in `tests/feed-prefetch.test.ts`. In the tester's scripts, both clients now settle at a lag under 0.2 s. In another tester's rerun, at a load average near 130, the TypeScript consumer fell 18 s behind early, and was still 14.6 s behind after 240 s. Its feed did not expire, and the cause was not traced.
 
 **Cost.** None of this was measured at the peak.
 

@@ -9,7 +9,9 @@
 | P1095 | After one transient write error, the mark stayed empty. A repeated `fence` then reported that a lossless switchover lacked commits | Every error counted as a full disk | The content is written twice before the fallback |
 | P1096 | A backup that had lost its feed restarted on a full store, and reported an end 8 h in the future | The write of the gap failed before the backup asked for the clocks' correction | It asks for that as soon as it has its feed |
 
-The next tester reached W1094 again. `unfence --force` also writes that second mark, and so had covered a later promotion of a standby whose first one was interrupted. The mark now names a timestamp, and covers only promotions up to that (`dismissalCoversOnlyThePromotionsBeforeIt`). A later `promote --at` with an earlier time, which cannot write its own mark, still counts as dismissed and warns of that.
+Two more testers reached W1094 again. At first, `unfence --force` also wrote that second mark, which covered a later promotion of a standby whose first one was interrupted. A timestamp in the mark's name (4a9d01ae) still failed if the archive had not advanced in between. Now only a rehearsal writes it, so any `promote` after a dismissal fences the primary again (`rerunOfAPromotionMarksTheArchiveAfterADismissal`).
+
+`standbyWithAPromotionTimestampDoesNotCountAsFollowing` had demanded that a stopped standby counts as following, which is W1093. It now demands the refusal.
 
 For P1095, a test for ENOSPC was rejected. A network volume reports that only at the sync, and a missing mark is worse than an empty one. Two errors in a row, followed by a success, still leave it empty.
 

@@ -7,7 +7,6 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.stream.LongStream;
 
 /**
  * The files with which promotions tell the primary of an {@link Archive} about themselves. They are
@@ -22,7 +21,7 @@ record PromotionMarks(Archive archive) {
   /** That standby no longer follows, but the primary may serve. */
   private static final String REHEARSAL_SUFFIX = ".rehearsal";
 
-  /** Follows a standby's ID and a timestamp, up to which a completed promotion is no takeover. */
+  /** That standby has been promoted, and no rerun may turn that into a takeover. */
   private static final String COMPLETED_REHEARSAL_SUFFIX = ".rehearsed";
 
   /** Follows a standby's ID and a timestamp, above which that standby may get no commit. */
@@ -32,7 +31,10 @@ record PromotionMarks(Archive archive) {
 
   /** Also needed if no takeover is listed, because the upload of one may still be in transit. */
   void writeLimitMark(String standbyId, long timestamp) throws IOException {
-    writeTimestampMark(standbyId, timestamp, LIMIT_SUFFIX);
+    archive
+        .reopenArchive()
+        .guardTarget()
+        .writeFileIfAbsent(PREFIX + standbyId + "." + timestamp + LIMIT_SUFFIX, "");
   }
 
   /** Keeps an earlier mark. Without a limit, the standby gets the commits up to timestamp. */
@@ -53,12 +55,15 @@ record PromotionMarks(Archive archive) {
     target.writeFileIfAbsent(name, "");
   }
 
-  void completeRehearsal(String standbyId, long timestamp) throws IOException {
-    writeTimestampMark(standbyId, timestamp, COMPLETED_REHEARSAL_SUFFIX);
+  void completeRehearsal(String standbyId) throws IOException {
+    archive
+        .reopenArchive()
+        .guardTarget()
+        .writeFileIfAbsent(PREFIX + standbyId + COMPLETED_REHEARSAL_SUFFIX, "");
   }
 
-  boolean isCompletedRehearsal(String standbyId, long timestamp) throws IOException {
-    return listTimestamps(standbyId, COMPLETED_REHEARSAL_SUFFIX).anyMatch(end -> timestamp <= end);
+  boolean hasCompletedRehearsal(String standbyId) throws IOException {
+    return listStandbyIds(COMPLETED_REHEARSAL_SUFFIX).contains(standbyId);
   }
 
   /** Returns whether the archive shows that no transaction up to end follows that takeover. */
@@ -98,33 +103,21 @@ record PromotionMarks(Archive archive) {
     return listStandbyIds(REHEARSAL_SUFFIX);
   }
 
-  /** Turns every takeover into a rehearsal. */
+  /** Turns every takeover into an incomplete rehearsal, so a later promotion writes a new one. */
   void dismissTakeovers() throws IOException {
     for (String standbyId : listTakeovers()) {
       writeMark(standbyId, /* isRehearsal= */ true, 0);
-      // The promotion may have been interrupted, and a later one is a takeover again.
-      completeRehearsal(standbyId, archive.listContent().getExpectedChangeEnd());
       archive.target().deleteFile(PREFIX + standbyId + TAKEOVER_SUFFIX);
     }
   }
 
-  private void writeTimestampMark(String standbyId, long timestamp, String suffix)
-      throws IOException {
-    archive
-        .reopenArchive()
-        .guardTarget()
-        .writeFileIfAbsent(PREFIX + standbyId + "." + timestamp + suffix, "");
-  }
-
   private long findLowestLimit(String standbyId) throws IOException {
-    return listTimestamps(standbyId, LIMIT_SUFFIX).min().orElse(Long.MAX_VALUE);
-  }
-
-  private LongStream listTimestamps(String standbyId, String suffix) throws IOException {
     String prefix = standbyId + ".";
-    return listStandbyIds(suffix).stream()
+    return listStandbyIds(LIMIT_SUFFIX).stream()
         .filter(stem -> stem.startsWith(prefix))
-        .mapToLong(stem -> requireNonNullElse(Longs.tryParse(stem.substring(prefix.length())), 0L));
+        .mapToLong(stem -> requireNonNullElse(Longs.tryParse(stem.substring(prefix.length())), 0L))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private List<String> listStandbyIds(String suffix) throws IOException {

@@ -177,10 +177,10 @@ final class Standby {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        if (!isPromoted() || !marks.isCompletedRehearsal(standbyId, timestamp)) {
+        if (!isPromoted() || !marks.hasCompletedRehearsal(standbyId)) {
           marks.writeMark(standbyId, isRehearsal, timestamp);
           if (isRehearsal && isPromoted()) {
-            marks.completeRehearsal(standbyId, timestamp);
+            marks.completeRehearsal(standbyId);
           }
         } else if (!isRehearsal && !marks.listTakeovers().contains(standbyId)) {
           printMessage(

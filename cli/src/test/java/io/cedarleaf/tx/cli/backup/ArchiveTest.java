@@ -389,8 +389,9 @@ class ArchiveTest {
           standby.loadShards(directory);
           String id = connection.describeShards().getFirst().getBackupId();
           var restorer = new Restorer(connection, id, new PrintWriter(Writer.nullWriter()));
-          restorer.sendToAllShards(RestoreRequest.newBuilder().setPromoteTimestamp(0));
           assertThat(standby.readTimestamp()).isEqualTo(105);
+          restorer.sendToAllShards(RestoreRequest.newBuilder().setPromoteTimestamp(0));
+          assertThatThrownBy(standby::readTimestamp).hasMessageContaining("has begun");
 
           restorer.sendToShard(0, RestoreRequest.newBuilder().setPromoteTimestamp(105));
           assertThatThrownBy(standby::readTimestamp).hasMessageContaining("has already chosen");
@@ -925,7 +926,7 @@ class ArchiveTest {
   }
 
   @Test
-  void dismissalCoversOnlyThePromotionsBeforeIt() throws Exception {
+  void rerunOfAPromotionMarksTheArchiveAfterADismissal() throws Exception {
     runOnNewCluster(
         connection -> {
           createStandby(connection).loadShards(directory);
@@ -933,17 +934,12 @@ class ArchiveTest {
           String standbyId = connection.map.getClusterId();
           marks.writeMark(standbyId, /* isRehearsal= */ false, 105);
           marks.dismissTakeovers();
-          writeChanges(105, 140);
           createStandby(connection).promoteCluster(null);
           // The state after a promotion that could not write its mark.
           archive.deleteFiles(List.of("promotion-" + standbyId + ".takeover"));
 
           createStandby(connection).promoteCluster(null);
           assertThat(marks.listTakeovers()).containsExactly(standbyId);
-
-          marks.dismissTakeovers();
-          createStandby(connection).promoteCluster(null);
-          assertThat(marks.listTakeovers()).isEmpty();
         });
   }
 

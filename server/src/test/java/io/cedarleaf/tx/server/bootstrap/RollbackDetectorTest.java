@@ -20,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
@@ -334,6 +335,23 @@ class RollbackDetectorTest {
 
     assertThat(startsAsOldCopy(original)).isTrue();
     assertThat(original.resolve("marks/1.outdated")).doesNotExist();
+  }
+
+  @Test
+  void acceptsAReplicaInWhoseGroupNeitherOfTwoReplacementsHasTakenPart() throws Exception {
+    for (String name : List.of("first", "second")) {
+      try (var detector = createDetector(createEmptyDirectory(name), Duration.ofMinutes(1))) {
+        detector.markReplicasIfRolledBack();
+        detector.startCounting(METADATA::getClusterMap, _ -> LogEnd.ZERO);
+        detector.recordParticipation(0, Duration.ofMinutes(1)).join();
+      }
+    }
+
+    runNode(original, METADATA);
+
+    boolean isOldCopy = Files.exists(original.resolve("marks/1.outdated"));
+    KnownBug.expectFailure(
+        "H1121", "isOldCopy", () -> assertThat(isOldCopy).as("isOldCopy").isFalse());
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.storage.file.DiskDirectory;
 import io.cedarleaf.tx.storage.runtime.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -166,6 +167,22 @@ class RolledBackLogTest {
     runNode();
 
     assertThat(listMarks()).contains("3.outdated").doesNotContain("0.outdated", "1.outdated");
+  }
+
+  /** The previous test is the control, without the interrupted start. */
+  @Test
+  void acceptsTheDormantGroupsAfterAnInterruptedStart() throws Exception {
+    Path original = dataDirectory;
+    runNodeUntilKill();
+    runReplacementUntilKill();
+    useDirectory(original);
+    createDetector().close();
+
+    runNode();
+
+    boolean isOldCopy = listMarks().contains("1.outdated");
+    KnownBug.expectFailure(
+        "H1120", "isOldCopy", () -> assertThat(isOldCopy).as("isOldCopy").isFalse());
   }
 
   @Test

@@ -1,6 +1,6 @@
 # H1120, H1121: The real directory becomes an old copy for groups in which no wrong one took part (open)
 
-**Found by** an independent tester of the fix for [L1100](L1100-replacement-overwrites-log-ends.md), a model, on real processes. They are the rest of [H65](H65-one-counter-for-all-groups.md), and older than that fix. Each errs on the safe side: with two such nodes, a shard waits for the operator although its data is intact.
+**Found by** an independent tester of the fix for [L1100](L1100-replacement-overwrites-log-ends.md), and again by another, both models, on real processes. They are the rest of [H65](H65-one-counter-for-all-groups.md), and older than that fix. Each errs on the safe side: with two such nodes, a shard waits for the operator although its data is intact.
 
 | ID | History | Cause | Fix to try |
 |---|---|---|---|

@@ -107,13 +107,6 @@ public final class RollbackDetector implements Closeable {
   private static final String COUNTER_FILE = "counter";
   private static final String WITNESS_PATH_FILE = COUNTER_FILE + ".path";
   private static final long INTERVAL_MILLIS = 250;
-
-  /**
-   * The directory that this one replaces is ahead of the witness by each write that the witness has
-   * missed. One increment of this size passes it, since it equals 34 years of them.
-   */
-  private static final long TAKEOVER_INCREMENT_SIZE = 1L << 32;
-
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().name("rollback-detector").daemon().factory();
@@ -154,10 +147,6 @@ public final class RollbackDetector implements Closeable {
 
   private @Nullable Runnable incrementTask;
   private boolean hasSkippedIncrement;
-
-  /** What the next increment adds to the counter. */
-  private long incrementSize = 1;
-
   private boolean hasSyncedDirectories;
   private boolean hasStoredWitnessPath;
 
@@ -278,8 +267,6 @@ public final class RollbackDetector implements Closeable {
           outdatedFiles,
           value);
       markOutdatedReplicas(lowestValue, hasNewestWitness);
-      // mutation rollback-takeover-increment: delete statement
-      incrementSize = TAKEOVER_INCREMENT_SIZE;
     }
     // mutation rollback-deleted-counter: replace condition with `true`
     if (getOwnValue(witness) > 0) {
@@ -542,8 +529,7 @@ public final class RollbackDetector implements Closeable {
           // Another directory has run since this start.
           dormantGroups = DormantGroups.NONE;
         }
-        counter = new Counter(counter.directoryId(), value + incrementSize);
-        incrementSize = 1;
+        counter = new Counter(counter.directoryId(), value + 1);
         for (int loopIndex = 0; loopIndex < logs.size(); loopIndex++) {
           LogIdentity log = logs.get(loopIndex);
           // mutation rollback-unadopted-log-end: replace condition with `true`

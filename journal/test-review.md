@@ -535,3 +535,17 @@ Two independent testers, both models, compared these tests with their earlier fo
 | `BlockedSyncShutdownTest#exitsAfterItsDecommissionIfSyncsBlock` | It waits 60 s for the exit instead of 20 | Looser timing, accepted: no test asserts speed. Without the fix of H87, the node waits for a sync that the test never releases, so any limit fails. With the fix removed, the test failed at `hasExited` |
 
 `ReadChecker` still calls an empty first page with a cursor malformed, although [such a page is legal](skipped-rows.md). It needs over 1,000 skipped keys, over 256 keys in use, or more than 16 keys in use with 16 stalled ones. By reading, the random workload's scans cover at most 16 keys, so no seed meets one. A workload that scans larger ranges must relax this check first.
+
+## The last changes before 0.9.0
+
+Independent testers, all models, read these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RolledBackLogTest#recognizesALogWhoseReplacementHasRecoveredJustBeforeAKill` | It reports a participation instead of deleting a mark | The old form was wrong. The new one is narrower, and two other tests cover the call |
+| `GrowingVerificationTest` | 15 simulated minutes instead of 2 | It still fails without the fix of H975. It is looser on speed; the fixer measured 177 s even for one fixed view |
+| `ArchiveTest#standbyWithAPromotionTimestampDoesNotCountAsFollowing` | A stopped standby is refused | Stricter. The old form demanded W1093 |
+| `ArchiveTest#promotionWaitsForItsMarkAndIncludesTheFilesBeforeIt` | Six errors instead of four | As strict |
+| `SingleEndpointTest`, `MembershipCommandTest` | A refused drain was repeated for 30 s | Weaker, and restored |
+
+The repetition had answered one failure of `SingleEndpointTest#drainsOnlyTheNamedNode`, outside CI, at a load average near 80. The drain was refused for two shards. The first guess was a change of leaders, but the command already repeats its check through those. More probably a starved node counted as slow. That was not confirmed, because the nodes' logs were gone.

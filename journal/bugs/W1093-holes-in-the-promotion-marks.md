@@ -11,6 +11,8 @@
 
 Two more testers reached W1094 again. At first, `unfence --force` also wrote that second mark, which covered a later promotion of a standby whose first one was interrupted. A timestamp in the mark's name (4a9d01ae) still failed if the archive had not advanced in between. Now only a rehearsal writes it, so any `promote` after a dismissal fences the primary again (`rerunOfAPromotionMarksTheArchiveAfterADismissal`).
 
+A fourth tester paused a `promote` at its mark, and ran `unfence --force`. The promotion then ended without a mark or a warning, and both clusters served. That was left as the meaning of `--force`, whose message already says to stop the standby first; the manual now says so too. A second write of the mark would only narrow that race.
+
 `standbyWithAPromotionTimestampDoesNotCountAsFollowing` had demanded that a stopped standby counts as following, which is W1093. It now demands the refusal.
 
 For P1095, a test for ENOSPC was rejected. A network volume reports that only at the sync, and a missing mark is worse than an empty one. Two errors in a row, followed by a success, still leave it empty.

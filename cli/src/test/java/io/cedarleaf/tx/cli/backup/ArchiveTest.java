@@ -940,6 +940,11 @@ class ArchiveTest {
 
           createStandby(connection).promoteCluster(null);
           assertThat(marks.listTakeovers()).containsExactly(standbyId);
+
+          marks.dismissTakeovers();
+          assertThat(marks.listTakeovers()).isEmpty();
+          createStandby(connection).promoteCluster(null);
+          assertThat(marks.listTakeovers()).containsExactly(standbyId);
         });
   }
 

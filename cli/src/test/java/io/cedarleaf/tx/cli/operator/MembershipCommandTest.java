@@ -35,10 +35,7 @@ class MembershipCommandTest {
     assertOutput(runOnNode("decommission", 0), 1, "refused: without node 0, 2 machines");
     assertOutput(runOnNode("decommission", 9), 1, "there is no node 9");
 
-    assertOutput(
-        TestCluster.runOnceLeadersAreStable(() -> runOnNode("drain", 0)),
-        0,
-        "Node 0 leads no group");
+    assertOutput(runOnNode("drain", 0), 0, "Node 0 leads no group");
     assertOutput(runOnNode("safe-to-stop", 1), 1, "no majority of healthy replicas");
     assertOutput(runOnNode("drain", 1), 1, "refused: without node 1");
     assertOutput(runOnNode("drain", 0, "--cancel"), 0, "accepts leadership again");

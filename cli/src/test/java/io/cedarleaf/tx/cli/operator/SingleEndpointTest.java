@@ -95,10 +95,8 @@ class SingleEndpointTest {
     "backup DIRECTORY/backup, ''",
     "export DIRECTORY/export.jsonl, ''",
   })
-  void runsCommand(String command, String expectedText) throws InterruptedException {
-    Reply reply =
-        TestCluster.runOnceLeadersAreStable(
-            () -> runCommand(command.replace("DIRECTORY", directory.toString())));
+  void runsCommand(String command, String expectedText) {
+    Reply reply = runCommand(command.replace("DIRECTORY", directory.toString()));
     assertThat(reply.text()).contains(expectedText);
     assertThat(reply.status()).as(reply.text()).isZero();
   }
@@ -107,9 +105,8 @@ class SingleEndpointTest {
   @DetectsMutation(
       name = "command-relay-routes",
       rule = "A command reaches each node through any one endpoint.")
-  void drainsOnlyTheNamedNode() throws InterruptedException {
-    assertThat(TestCluster.runOnceLeadersAreStable(() -> runCommand("node drain --node=2")).text())
-        .contains("Node 2 leads no group");
+  void drainsOnlyTheNamedNode() {
+    assertThat(runCommand("node drain --node=2").text()).contains("Node 2 leads no group");
     assertThat(listDrainingIds()).containsExactly(2);
     assertThat(runCommand("node drain --node=2 --cancel").status()).isZero();
     assertThat(listDrainingIds()).isEmpty();

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -139,20 +138,5 @@ final class TestCluster {
     var writer = new PrintWriter(text);
     int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
     return new Reply(exitCode, text.toString());
-  }
-
-  /**
-   * Repeats command for up to 30 s while it finds no healthy majority. A new cluster moves its
-   * leaders, and a follower that has not yet heard of its new leader is not healthy.
-   */
-  static Reply runOnceLeadersAreStable(Supplier<Reply> command) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    Reply reply = command.get();
-    while (reply.text().contains("no majority of healthy replicas")
-        && System.nanoTime() - startNanos < Duration.ofSeconds(30).toNanos()) {
-      Thread.sleep(200);
-      reply = command.get();
-    }
-    return reply;
   }
 }

@@ -34,12 +34,18 @@ record DormantGroups(long baseValue, BitSet groups) {
       return counterBytes;
     }
     byte[] bits = groups.toByteArray();
-    return DataDirectory.appendChecksum(
-        Bytes.concat(
-            counterBytes,
-            Longs.toByteArray(baseValue),
-            Shorts.toByteArray((short) bits.length),
-            bits));
+    // A CRC over bytes that end with their own CRC is a constant, so this one omits the counter's.
+    // mutation rollback-dormant-checksum: delete `- Integer.BYTES`
+    int coveredLength = counterBytes.length - Integer.BYTES;
+    byte[] checkedBytes =
+        DataDirectory.appendChecksum(
+            Bytes.concat(
+                Arrays.copyOf(counterBytes, coveredLength),
+                Longs.toByteArray(baseValue),
+                Shorts.toByteArray((short) bits.length),
+                bits));
+    return Bytes.concat(
+        counterBytes, Arrays.copyOfRange(checkedBytes, coveredLength, checkedBytes.length));
   }
 
   /** Returns NONE unless fileBytes start with a result of appendTo for counterBytes. */

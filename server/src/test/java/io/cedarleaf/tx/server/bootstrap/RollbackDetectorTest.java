@@ -353,6 +353,23 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-dormant-checksum",
+      rule = "A later counter cancels the dormant groups that followed an earlier one.")
+  void recognizesEveryReplicaOnceTheLastDormancyHasEnded() throws Exception {
+    try (var detector =
+        createDetector(createEmptyDirectory("replacement"), Duration.ofMinutes(1))) {
+      detector.markReplicasIfRolledBack();
+      detector.startCounting(METADATA::getClusterMap, _ -> LogEnd.ZERO);
+      detector.recordParticipation(0, Duration.ofMinutes(1)).join();
+      detector.recordParticipation(1, Duration.ofMinutes(1)).join();
+    }
+
+    assertThat(startsAsOldCopy(original)).isTrue();
+    assertThat(original.resolve("marks/1.outdated")).exists();
+  }
+
+  @Test
   void writesTheWitnessBeforeAParticipationCompletes() throws Exception {
     byte[] firstBytes = Files.readAllBytes(witnessFile);
     try (var detector =

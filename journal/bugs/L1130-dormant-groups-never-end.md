@@ -9,3 +9,5 @@
 **Fix.** The list's checksum covers the counter without its CRC. Writing an empty list would have missed the writers that know of no list: release 0.8.0 after a rollback, and the target of a move.
 
 **Test.** `RollbackDetectorTest#recognizesEveryReplicaOnceTheLastDormancyHasEnded`, with the mutant `rollback-dormant-checksum`.
+
+**H1131, caused by this fix, and fixed.** The next tester, also a model, killed two wrong directories between the inside and the outside write of an increment, and restarted them. The real directories were then old for every group, and the shards waited. A start read the list only if the outside counter equaled its own, and the constant checksum had hidden that. It now also reads the list if it is no old copy and exactly one increment ahead. That equals a kill just before the increment, since a replica answers only after it. The test is `keepsADormantGroupAfterAKillBeforeTheWriteOfTheWitness`.

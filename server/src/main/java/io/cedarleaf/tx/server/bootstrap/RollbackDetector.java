@@ -256,9 +256,11 @@ public final class RollbackDetector implements Closeable {
     }
     storeMachine();
     boolean hasNewestWitness = getOwnValue(witness) == value;
+    boolean wasKilledInIncrement = outdatedFiles.isEmpty() && getOwnValue(witness) == value - 1;
+    // mutation rollback-interrupted-dormancy: delete `|| wasKilledInIncrement`
     dormantGroups =
         witness
-            .filter(_ -> hasNewestWitness)
+            .filter(_ -> hasNewestWitness || wasKilledInIncrement)
             .map(stored -> DormantGroups.decode(stored.encode(), witnessBytes))
             .orElse(DormantGroups.NONE);
     if (!outdatedFiles.isEmpty()) {

@@ -16,10 +16,12 @@ import io.cedarleaf.tx.storage.wal.LogEnd;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -367,6 +369,25 @@ class RollbackDetectorTest {
 
     assertThat(startsAsOldCopy(original)).isTrue();
     assertThat(original.resolve("marks/1.outdated")).exists();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "rollback-interrupted-dormancy",
+      rule = "A kill during an increment ends no dormancy.")
+  void keepsADormantGroupAfterAKillBeforeTheWriteOfTheWitness() throws Exception {
+    Path replacement = runReplacement("0.outdated", "0.dormant");
+    byte[] witnessBytes = Files.readAllBytes(witnessFile);
+    var fields = ByteBuffer.wrap(Arrays.copyOf(witnessBytes, 4 * Long.BYTES));
+    DormantGroups dormantGroups =
+        DormantGroups.decode(DataDirectory.appendChecksum(fields.array()), witnessBytes);
+    fields.putLong(Long.BYTES, fields.getLong(Long.BYTES) - 1);
+    Files.write(witnessFile, dormantGroups.appendTo(DataDirectory.appendChecksum(fields.array())));
+
+    runNode(replacement, METADATA);
+
+    assertThat(startsAsOldCopy(original)).isTrue();
+    assertThat(original.resolve("marks/1.outdated")).doesNotExist();
   }
 
   @Test

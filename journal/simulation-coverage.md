@@ -182,7 +182,7 @@ The later changes to the code are that checker rule and the interface `ChangeCac
 
 ## Seeds before 0.9.0
 
-These seeds failed, at 311584e7 unless noted. None showed a loss or a wrong answer.
+Of [seeds 1 to 100,000](release-check.md#simulation-and-mutants), these failed, at 311584e7 unless noted. None showed a loss or a wrong answer.
 
 | Seeds | Failure | Cause | State |
 |---|---|---|---|
